@@ -2,7 +2,7 @@
 
 **How it showed.** In a story. A node is away while it and a second voter are replaced, and returns without a usable checkpoint. The run ends in "a stray replica stays".
 
-**Cause.** The simulator wanted every record of a non-member gone. This one [stays on purpose](722-an-unreadable-former-replica.md), since it may be all that is left of former members' pushes.
+**Cause.** The simulator wanted every record of a non-member gone. This one [stays on purpose](0722-an-unreadable-former-replica.md), since it may be all that is left of former members' pushes.
 It is no fault of the server: the record takes no part in its group, `status` is clean, and a copy takes its place if the node is needed.
 
 **Fix.** In disk mode the simulator lets a shard's record stay if no replica runs, it cannot be loaded, and most of its voters are no members any more. Any other is still a stray.

@@ -1,13 +1,13 @@
 # 1013: Former members with a higher index were not dismissed
 
-**How it showed.** Two former members were cut off, elected 130 leaders, and gave up their third voter. When the cut ended they halted, and `status` called the shard halted while the present members served ([888](888-former-members-with-a-longer-log.md)).
+**How it showed.** Two former members were cut off, elected 130 leaders, and gave up their third voter. When the cut ended they halted, and `status` called the shard halted while the present members served ([888](0888-former-members-with-a-longer-log.md)).
 
 **Cause.** A shard's replica ended only for members with a higher index than its own. An index only tells who was busier.
 
 **Fix.** It also ends if the one that dismisses it surely holds its last update, has applied more pushes, and has the very members that its node's map lists, set by an entry that it lacks.
 No replica with the most pushes can be dismissed by the other side, so the two never end each other.
 
-**Tried first.** The [catalog's rule](723-a-catalog-replica-on-both-sides.md), with the map's word. The story passed. But a replica that has restarted names a later entry as its last update, so an idle shard could seem to have more.
+**Tried first.** The [catalog's rule](0723-a-catalog-replica-on-both-sides.md), with the map's word. The story passed. But a replica that has restarted names a later entry as its last update, so an idle shard could seem to have more.
 By reading, both sides could then dismiss each other. A count of pushes is exact.
 
 **Cost.** A dismissal carries that count. An idle shard still halts (888).

@@ -1,6 +1,6 @@
 # 1025: A pause passed for a lasting leader
 
-**How it showed.** In a story about the suspicion in [916](916-an-old-map-called-a-drained-node-back.md). The catalog's leader is cut off and paused, and misses a drain. It wakes beside the drained, empty node, and is paused again for 2 s. The node joined the old cluster.
+**How it showed.** In a story about the suspicion in [916](0916-an-old-map-called-a-drained-node-back.md). The catalog's leader is cut off and paused, and misses a drain. It wakes beside the drained, empty node, and is paused again for 2 s. The node joined the old cluster.
 The earlier stories paused the leader without cutting it off, so it read of its successor as it woke, and never called as a leader.
 
 **Cause.** The node believed a leader that had called for 2 s by the node's own clock. But a deposed leader steps down after so many of its own ticks, and a pause has none.

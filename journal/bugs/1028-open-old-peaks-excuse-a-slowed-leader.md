@@ -2,7 +2,7 @@
 
 Since fixed: see [3644](3644-old-delays-excused-a-slow-leader.md).
 
-**How it showed.** In a variant of the story of [953](953-a-slow-leader-kept-its-shard.md). Both followers' disks hang for 3 s while the leader's CPU is slowed forty times. The disks recover, and the leader stays. Pushes take up to 3 s.
+**How it showed.** In a variant of the story of [953](0953-a-slow-leader-kept-its-shard.md). Both followers' disks hang for 3 s while the leader's CPU is slowed forty times. The disks recover, and the leader stays. Pushes take up to 3 s.
 Slowed further, or with more shards, it lost the lead after 1 to 14 s.
 
 **Cause.** That of 953: the followers' peaks do not fade while a leader is held up. For a CPU or an uplink that rule is needed. An overloaded cluster looks the same, with one node held up and the others idle at its pace, and only their peaks say that they would do no better.

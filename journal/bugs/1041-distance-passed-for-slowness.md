@@ -1,8 +1,8 @@
 # 1041: A small follower's distance passed for slowness
 
-**How it showed.** As [862](862-open-a-smaller-node-further-away.md): under a load that fills the leader, a smaller follower stayed behind at a distance from which an equal one kept up.
+**How it showed.** As [862](0862-open-a-smaller-node-further-away.md): under a load that fills the leader, a smaller follower stayed behind at a distance from which an equal one kept up.
 
-**Cause.** [786](786-waiting-for-a-follower-that-is-slow-too.md) waits for no follower whose rounds take half as long again as the majority's. That is right for a narrow link or a slow disk, where more room would not help.
+**Cause.** [786](0786-waiting-for-a-follower-that-is-slow-too.md) waits for no follower whose rounds take half as long again as the majority's. That is right for a narrow link or a slow disk, where more room would not help.
 But room is just what makes up for distance, and an equal follower has enough for two rounds. And three quarters of the leader's room counted as enough at any distance.
 
 **Fix.** The least round trip of frames shows distance, and hardly a narrow link or a disk. What it exceeds the majority's by is excused, up to one round of the majority (`replica/grants/stopwatch.rs`).
@@ -17,7 +17,7 @@ Beyond half a turn of such distance, any room below the leader's counts as less.
 | 24 ms | 2,050, at times 300 entries behind | 2,220\*, 1,210, 1,210 | 2,260\*, 400, 400 |
 | 40 ms | 2,070\* | 2,170\*, 2,170\*, 680 | 2,220\*, 2,220\*, 150 |
 
-Without the cap, one far node would take nearly all of the workers' pace, which was [730](730-a-smaller-and-slower-node.md).
+Without the cap, one far node would take nearly all of the workers' pace, which was [730](0730-a-smaller-and-slower-node.md).
 
 **Cost.** Under a load that such a follower cannot follow, the workers now run at its pace, as the table shows, and the shard keeps its spare replica.
 

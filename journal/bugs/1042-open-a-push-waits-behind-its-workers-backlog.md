@@ -1,8 +1,8 @@
 # 1042: Open: under overload a push waits behind its worker's backlog
 
-Since shortened: see [1753](../1753-overload-slows-the-workers.md) and [3643](3643-pushes-waited-for-many-rounds.md).
+Since shortened: see [1753](../decisions/1753-overload-slows-the-workers.md) and [3643](3643-pushes-waited-for-many-rounds.md).
 
-**How it showed.** As [840](840-memory-pressure-on-a-starved-machine.md), which had no test that fails. A story now has eight workers, a log that is nearly always full, and slow rows. The shard goes on saving, and pushes wait for over 40 s.
+**How it showed.** As [840](0840-memory-pressure-on-a-starved-machine.md), which had no test that fails. A story now has eight workers, a log that is nearly always full, and slow rows. The shard goes on saving, and pushes wait for over 40 s.
 
 **Cause.** A worker's pushes are saved in order, and the client bounds its backlog in pushes and bytes, not in time. So the wait is all the workers' backlogs divided by the shard's pace. At one push a second, eight workers and 16 pushes each, that is two minutes.
 It is not [1040](1040-an-offer-shrank-while-it-waited.md): the story fails with that fix, and the pushes of 840 were too large to share an offer.

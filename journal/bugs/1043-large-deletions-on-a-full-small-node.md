@@ -1,6 +1,6 @@
 # 1043: Large deletions take a full node of 64 MiB past its limit
 
-**How it showed.** In a search for the case that [967](967-slow-messages-added-up.md) does not cover. Three nodes were filled until they refused pushes. Six workers then kept deleting the largest parts that the nodes take, each in a shard of its own, and one node was restarted.
+**How it showed.** In a search for the case that [967](0967-slow-messages-added-up.md) does not cover. Three nodes were filled until they refused pushes. Six workers then kept deleting the largest parts that the nodes take, each in a shard of its own, and one node was restarted.
 
 | limit | shards | MiB when full | at the peak before the restart | after it, the restarted node first |
 |---|--:|--:|--:|---|
@@ -23,4 +23,4 @@ Not tried: refusing pushes 5 MiB sooner, which would leave nodes with some hundr
 
 **Test.** `test_large_deletions_take_no_full_node_past_its_limit` and `test_large_deletions_take_no_node_past_its_limit_that_has_no_room_for_two` are expected to fail. That depends on timing, so they may also pass.
 
-**Later.** This is fixed by [1441](../1441-what-a-full-node-takes.md), and both tests are ordinary ones.
+**Later.** This is fixed by [1441](../decisions/1441-what-a-full-node-takes.md), and both tests are ordinary ones.

@@ -1,6 +1,6 @@
 # 1044: A copy without room needs no flag of its own
 
-**How it showed.** As a suspicion from [980](980-the-simulators-operator-missed-a-full-node.md): a replica whose entry or checkpoint finds no memory sets `short_of_room_since`, and one whose copy finds none does not.
+**How it showed.** As a suspicion from [980](0980-the-simulators-operator-missed-a-full-node.md): a replica whose entry or checkpoint finds no memory sets `short_of_room_since`, and one whose copy finds none does not.
 
 **Why it is no bug.** A piece fails to fit only once the count is within a piece of one and a half overdrafts beyond the rows' limit. A piece is at most one overdraft, so the node is over its limit by then, and says so in its log and in `status`.
 The flag also makes a replica begin a copy, which this one has, and stop taking entries. Its copy takes entries only while their backlog is within bounds.

@@ -1,6 +1,6 @@
 # 1055: In memory mode, tables that were made ahead of their turns put checkpoints off
 
-**How it showed.** See [897](897-tables-faster-than-the-disk.md). [968](968-an-overdue-checkpoint-leaves-new-tables-out.md) had mended it only for tables that were made after the draft began.
+**How it showed.** See [897](0897-tables-faster-than-the-disk.md). [968](0968-an-overdue-checkpoint-leaves-new-tables-out.md) had mended it only for tables that were made after the draft began.
 
 **Cause.** The draft ran after each table as it filled, and was given up for holding two. It could not leave them out, since the replica's counts of rows are a tick old.
 

@@ -1,6 +1,6 @@
 # 1056: Open: in memory mode, tables that have a few rows before their turns
 
-**How it shows.** As in [897](897-tables-faster-than-the-disk.md), if each table gets one row before the turns begin.
+**How it shows.** As in [897](0897-tables-faster-than-the-disk.md), if each table gets one row before the turns begin.
 
 **What was tried.** The fix of [1055](1055-tables-that-were-empty-at-the-beginning.md) was run on it, and fails: each table has a row that the checkpoint must have, so none is left out, and each draft is given up as before.
 

@@ -1,6 +1,6 @@
 # 1057: A hook that clipped through raw memory left the rows unclipped
 
-**How it showed.** See [880](880-open-a-hook-that-writes-to-raw-memory.md).
+**How it showed.** See [880](0880-open-a-hook-that-writes-to-raw-memory.md).
 
 **Cause.** Clamping the stand-in's 0 changes no value, and such a write raises no version.
 

@@ -1,6 +1,6 @@
 # 1058: A read token's huge pulls slowed training
 
-**How it showed.** See [869](869-open-huge-pulls-of-readers.md). Steps of a worker in 4 s, beside eight connections that are kept full of pulls, on a busy machine. Alone it made 267.
+**How it showed.** See [869](0869-open-huge-pulls-of-readers.md). Steps of a worker in 4 s, beside eight connections that are kept full of pulls, on a busy machine. Alone it made 267.
 
 | each pull | before | now |
 |---|---|---|

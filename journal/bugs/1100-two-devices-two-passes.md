@@ -1,6 +1,6 @@
 # 1100: A module's gradients were lost when two devices began a pass at once
 
-**How it showed.** One module was on the CPU and one on a [device in software](../1104-the-python-side-read-anew.md). With Python switching threads as often as it can, 3,000 passes
+**How it showed.** One module was on the CPU and one on a [device in software](../reviews/1104-the-python-side-read-anew.md). With Python switching threads as often as it can, 3,000 passes
 moved a row 2,999 times, and nothing was raised. Modules on two GPUs have the same two threads.
 
 **Cause.** Autograd has a thread for each device, and the first to come makes the record of the pass. `WeakValueDictionary.setdefault` is Python code, so both could be first.

@@ -2,7 +2,7 @@
 
 **How it showed.** An attached optimizer was stepped by a hook of the stand-in, in a block of `client.batch`. On a CPU that worked. On a device the step raised `ValueError` for having no number.
 
-**Cause.** There the hook runs on a thread of autograd's, which has no block. [261](261-a-pass-of-the-wrong-thread.md) found the caller only for the push at the end of a pass.
+**Cause.** There the hook runs on a thread of autograd's, which has no block. [261](0261-a-pass-of-the-wrong-thread.md) found the caller only for the push at the end of a pass.
 
 **Fix.** A step in the middle of a pass finds its caller in the same way. So its failures are that thread's too.
 

@@ -2,10 +2,10 @@
 
 **How it showed.** `memory-pressure` broke P15 on 3e2e1b9, with seed 490097 and a load of 127 to 168 on 32 cores. After two short pauses, two nodes made 15 copies in two minutes, and the cluster was still DEGRADED after 90 s.
 
-**Cause.** The pauses are not needed, and no node is slow. Pushes get in as fast as checkpoints make room ([840](840-memory-pressure-on-a-starved-machine.md)), so each node's log is full most of the time, but not at the same times.
+**Cause.** The pauses are not needed, and no node is slow. Pushes get in as fast as checkpoints make room ([840](0840-memory-pressure-on-a-starved-machine.md)), so each node's log is full most of the time, but not at the same times.
 A follower with a full log drops appends, and its shard goes on with the other. So the shards together take more than any one node can. The leader's small log and cache soon lack what a follower needs.
 
-No rule waits for it. That of [038](../038-congestion.md) needs a late majority and a follower that gains, and one with a full log stands still. That of [627](627-a-follower-with-less-room.md) needs a follower with less room for entries.
+No rule waits for it. That of [038](../decisions/0038-congestion.md) needs a late majority and a follower that gains, and one with a full log stands still. That of [627](0627-a-follower-with-less-room.md) needs a follower with less room for entries.
 By reading, no fix since 0.2.0 brought this: that drops such appends, trims its log and waits for equal followers by the same rules. The story was not run on it.
 
 **Tried.** A leader lets no push in while a follower is behind, or says that it cannot write. It waits at most twice as long as its own log was full, and saves up no more than 4 s, so a slow node cannot set the pace.

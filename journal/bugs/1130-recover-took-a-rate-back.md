@@ -1,6 +1,6 @@
 # 1130: `recover` of the catalog took a learning rate back
 
-**How it showed.** Suspected in [1071](../1071-the-rest-of-the-rust-read-anew.md), and proved by a story. A rate was set, and the catalog's disks went back to before that. The sound shards still trained with it.
+**How it showed.** Suspected in [1071](../reviews/1071-the-rest-of-the-rust-read-anew.md), and proved by a story. A rate was set, and the catalog's disks went back to before that. The sound shards still trained with it.
 `recover` gave them the old rate again, and its plan said nothing of that.
 
 **Cause.** Of other maps and of the shards, only the tables that the newest map lacked were kept.

@@ -1,6 +1,6 @@
 # 1131: What was left of a replaced table kept its name
 
-**How it showed.** Suspected in [1071](../1071-the-rest-of-the-rust-read-anew.md), and proved by a story. A restore ended, and the catalog's disks went back to before its last step, as did some shards.
+**How it showed.** Suspected in [1071](../reviews/1071-the-rest-of-the-rust-read-anew.md), and proved by a story. A restore ended, and the catalog's disks went back to before its last step, as did some shards.
 After `recover` the name led to the old table, which gave initial values on all other shards. The restored one was whole, and was called `NAME.ID`.
 
 **Cause.** The name went to the table with more rows, and a snapshot has fewer than the table that went on from it. Replicas that were about to be replaced counted too.

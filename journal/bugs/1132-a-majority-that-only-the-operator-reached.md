@@ -3,7 +3,7 @@
 **How it showed.** By reading the roll call, and then in a story. Two replicas of three could not be read, and their nodes were cut off from the third, but not from the operator. So the plan gave nobody up.
 The third began a new history. The two disks read again and saved 561 pushes, which were lost when the link came back.
 
-**Cause.** A forced order is refused if the voters that it does not give up are silent and a majority ([280](280-a-forced-history-that-nobody-heard-of.md)). A plain one passed over all who were silent in its first round,
+**Cause.** A forced order is refused if the voters that it does not give up are silent and a majority ([280](0280-a-forced-history-that-nobody-heard-of.md)). A plain one passed over all who were silent in its first round,
 though the operator had just heard from them.
 
 **Fix.** The first round has the same rule. If such voters are fewer, they are called in the second round too, and count there with those that fall silent later. No message has changed.

@@ -10,4 +10,4 @@ A rule for both must know where the lines parted, and so whether the newest map'
 
 **Test.** `recover_keeps_the_rate_that_was_set_after_a_rollback`, expected to fail.
 
-**Fixed** in [1371](../1371-recover-asks-instead-of-guessing.md).
+**Fixed** in [1371](../decisions/1371-recover-asks-instead-of-guessing.md).

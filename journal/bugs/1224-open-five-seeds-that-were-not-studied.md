@@ -1,6 +1,6 @@
 # 1224: Open: five failing seeds that were not studied
 
-**How they show.** With `--lasting`, in the [last run of new seeds](../1220-the-last-checks.md). None reports a wrong answer or a lost push.
+**How they show.** With `--lasting`, in the [last run of new seeds](../reviews/1220-the-last-checks.md). None reports a wrong answer or a lost push.
 
 | seed | fails with |
 |---|---|

@@ -1,7 +1,7 @@
 # 2300: A batch that was overwritten past its start
 
 **Problem.** `prefetch` copied the first elements of each tensor to notice a loader that reuses its buffers. A loader that began to overwrite only
-the ends gave one batch the next one's features, with no error ([1930](../1930-checking-the-rebuilt-step.md)). We had assumed that an exact check needs a copy of each batch.
+the ends gave one batch the next one's features, with no error ([1930](../reviews/1930-checking-the-rebuilt-step.md)). We had assumed that an exact check needs a copy of each batch.
 
 **Fix.** A hash needs no copy. Each tensor is now hashed whole with XXH3, where it lies. That also removed the rules for the sample's size, and the exception for IDs.
 Only the first 2^26 elements of a tensor count, since a larger one is a data set that every batch refers to.

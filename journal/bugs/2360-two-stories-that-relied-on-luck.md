@@ -9,4 +9,4 @@ A hold for each session would keep this row. It was not built: a client that die
 So one push by another client still ends the hold, until the waiting client offers again.
 
 **`a_replica_keeps_lost_pushes_that_are_older_than_the_others_remember`, seed 0.** The story lowers `reigns` for later starts, and restarts only leaders. The first node led all 16 times, so the second kept the limit of 1,024, a longer lineage, and so another digest.
-Both now restart when the limit is lowered, and the story again shows the open bug of [887](887-pushes-that-nobody-can-check.md).
+Both now restart when the limit is lowered, and the story again shows the open bug of [887](0887-pushes-that-nobody-can-check.md).

@@ -2,7 +2,7 @@
 
 **How it showed.** In [2360](2360-two-stories-that-relied-on-luck.md), one stray push entered the log just after a client's offer. The shard then took no push for 5 s, aged all the same, and the client's row expired.
 
-**Cause.** The hold was one timestamp for all clients ([1691](../1691-rows-age-while-pushes-get-through.md)), and any push cleared it. The same went for the hold after an election.
+**Cause.** The hold was one timestamp for all clients ([1691](../decisions/1691-rows-age-while-pushes-get-through.md)), and any push cleared it. The same went for the hold after an election.
 
 **Fix.** The leader awaits each session until the very push that it turned away is in the log, or for 12 s. A new leader awaits every session that has not pushed to it yet.
 Meanwhile only the seconds in which some push enters the log are counted.

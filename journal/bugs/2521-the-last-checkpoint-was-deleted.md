@@ -1,6 +1,6 @@
 # 2521: In memory mode, repairs onto full disks lost the last checkpoint
 
-**How it showed.** Since [294](294-no-rebuild-without-room-for-a-checkpoint.md), a repair does not wait for room for a checkpoint. Three things made a loss of that.
+**How it showed.** Since [294](0294-no-rebuild-without-room-for-a-checkpoint.md), a repair does not wait for room for a checkpoint. Three things made a loss of that.
 
 | cause | fix |
 |---|---|

@@ -4,6 +4,6 @@
 
 **Cause.** Anybody's push ended the leader's wait for the clients that it had declined, and a full line [starved some](3034-a-full-line-starved-workers.md) for longer than a lifetime.
 
-**Fix.** Each declined or offered push is awaited by itself, and [sweeps lag behind the oldest](../3030-sweeps-lag-behind-waiting-pushes.md). That entry has the costs.
+**Fix.** Each declined or offered push is awaited by itself, and [sweeps lag behind the oldest](../decisions/3030-sweeps-lag-behind-waiting-pushes.md). That entry has the costs.
 
 **Tests.** `a_row_lives_for_as_long_as_its_client_offers_and_is_declined`, `a_row_outlives_a_link_that_carries_offers_and_loses_the_push`, and the stories of a coming table.

@@ -1,4 +1,4 @@
-# A drop hit a renamed table
+# 3060: A drop hit a renamed table
 
 **Found by** the testers of tables and of clients. A drop beside a swap or a rename deleted a table that had another name by then. So did `restore --drop-first`, and two renames of one name both succeeded.
 

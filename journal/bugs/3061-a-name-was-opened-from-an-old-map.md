@@ -1,4 +1,4 @@
-# A name was opened from an old map
+# 3061: A name was opened from an old map
 
 **Found by** the testers of clients and of leads. After a swap, a worker trained the retired table, and a command evicted from the live one.
 

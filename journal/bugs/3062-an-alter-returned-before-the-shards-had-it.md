@@ -1,4 +1,4 @@
-# An alter returned before the shards had it
+# 3062: An alter returned before the shards had it
 
 **Found by** the tester of tables. A shard that was cut off expired rows after `alter` had removed the expiry.
 

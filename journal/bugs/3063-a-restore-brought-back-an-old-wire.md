@@ -1,4 +1,4 @@
-# A restore brought back an old wire
+# 3063: A restore brought back an old wire
 
 **Found by** the testers of clients and of backups. A reader of a float32 table got rows rounded to int8.
 

@@ -1,4 +1,4 @@
-# A snapshot held a namesake
+# 3064: A snapshot held a namesake
 
 **Found by** the tester of leads. The snapshot of a dropped table's object had another table's rows.
 

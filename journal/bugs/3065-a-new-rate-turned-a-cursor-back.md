@@ -1,4 +1,4 @@
-# A new rate turned a cursor back
+# 3065: A new rate turned a cursor back
 
 **Found by** the tester of leads. After a swap and `set_lr`, `changes` gave the retired table's rows.
 

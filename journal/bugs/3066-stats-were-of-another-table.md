@@ -1,4 +1,4 @@
-# Stats were of another table
+# 3066: Stats were of another table
 
 **Found by** the testers of tables and of clients. After a swap, `stats()` gave the other table's figures.
 

@@ -1,4 +1,4 @@
-# An alter left the rate
+# 3067: An alter left the rate
 
 **Found by** the testers of tables and of clients. `alter(optimizer=)` returned without effect beside another change.
 

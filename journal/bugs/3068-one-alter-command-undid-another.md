@@ -1,4 +1,4 @@
-# One alter command undid another
+# 3068: One alter command undid another
 
 **Found by** the testers of tables and of plain use. Both exited with 0, and one setting was gone.
 

@@ -1,4 +1,4 @@
-# A rate that timed out overruled the next
+# 3069: A rate that timed out overruled the next
 
 **Found by** the tester of leads. Pushes got the rate of a call that had raised.
 

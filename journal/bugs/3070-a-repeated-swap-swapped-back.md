@@ -1,4 +1,4 @@
-# A repeated swap swapped back
+# 3070: A repeated swap swapped back
 
 **Found by** the tester of leads. A swap timed out, and trying again as advised undid it.
 

@@ -1,4 +1,4 @@
-# A reserved name became free
+# 3071: A reserved name became free
 
 **Found by** the testers of plain use and of tables. A restarted job created an empty table.
 

@@ -5,7 +5,7 @@
 
 **Cause.** Imports and loads compared a count with a flat 90%, and restores and clones checked nothing. But a table evicts pool by pool.
 
-**Fix.** See [3105](../3105-loads-into-bounded-tables.md). Restores and clones keep every row. Only a lower `max_rows` evicts, and the true count is then reported.
+**Fix.** See [3105](../decisions/3105-loads-into-bounded-tables.md). Restores and clones keep every row. Only a lower `max_rows` evicts, and the true count is then reported.
 Imports and loads share one check, `Demand`, which goes by the present definition and by the IDs of all parts. `load` also looks at all its values before it assigns one.
 
 **Cost.** `load` needs the catalog. A load that nearly fills its table scans that table's IDs. An import that would evict any row is refused, so a full table's export needs a larger `max_rows` in another cluster.

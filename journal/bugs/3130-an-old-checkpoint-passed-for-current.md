@@ -1,4 +1,4 @@
-# An old checkpoint passed for current
+# 3130: An old checkpoint passed for current
 
 **Found by** the tester of the core. A backup was unpacked over one node's folder. Its replica voted, and served rows that lacked an acknowledged push.
 

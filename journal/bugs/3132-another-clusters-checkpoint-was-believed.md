@@ -1,4 +1,4 @@
-# Another cluster's checkpoint was believed
+# 3132: Another cluster's checkpoint was believed
 
 **Found by** the tester of disks. One file from the wrong backup halted a shard on all nodes, or took a table's name at the next `recover`.
 

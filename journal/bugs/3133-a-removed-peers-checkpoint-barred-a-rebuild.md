@@ -1,4 +1,4 @@
-# A removed peer's checkpoint barred a rebuild
+# 3133: A removed peer's checkpoint barred a rebuild
 
 **Found by** the tester of disks. A node that was refilled with a drained node's checkpoints never took a copy.
 

@@ -1,4 +1,4 @@
-# A writer skipped batches after a restore
+# 3135: A writer skipped batches after a restore
 
 **Found by** the testers of clients and of histories. A writer opened its table again after a restore, without `resume`, and pushed on. The batches that the restore had undone were skipped for good.
 

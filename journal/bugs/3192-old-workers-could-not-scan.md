@@ -1,4 +1,4 @@
-# Workers of 0.3.0 could not snapshot or read changes
+# 3192: Workers of 0.3.0 could not snapshot or read changes
 
 The tester of upgrades saw `stats` and `changes` fail, and `snapshot` hang. Scans, changes, their pages and two declines had changed within level 1.
 

@@ -1,4 +1,4 @@
-# There was no way back before `finalize`
+# 3193: There was no way back before `finalize`
 
 The tester of upgrades lowered `max_rows` or split at level 1, and 0.3.0 then did not understand the log. Nor did it read snapshots taken at level 1.
 These entries and formats were counted as level 1, though 0.3.0 lacks them.

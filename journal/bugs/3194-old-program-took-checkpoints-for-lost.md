@@ -1,4 +1,4 @@
-# 0.3.0 took the checkpoints of level 1 for lost
+# 3194: 0.3.0 took the checkpoints of level 1 for lost
 
 The tester of upgrades went back to 0.3.0 in memory mode, and `status` advised `recover --empty`. A frame's header had grown by a word within level 1.
 

@@ -1,4 +1,4 @@
-# A new shard's first checkpoint skipped batches
+# 3300: A new shard's first checkpoint skipped batches
 
 **Found by** the tester of splits. In memory mode all nodes crashed soon after a split under training. After `recover`, a replay skipped batches on the new shards.
 

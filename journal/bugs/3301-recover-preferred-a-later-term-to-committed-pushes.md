@@ -1,4 +1,4 @@
-# `recover` preferred a later term to committed pushes
+# 3301: `recover` preferred a later term to committed pushes
 
 **Found by** the tester of known limits. After a rollback that nobody had noticed, `recover` kept a replica with 3 pushes, and discarded a retired replica's checkpoint with 116.
 

@@ -1,4 +1,4 @@
-# A reused name skipped batches after `recover --from`
+# 3302: A reused name skipped batches after `recover --from`
 
 **Found by** the tester of known limits. A name was forgotten after a snapshot, and its next job passed the old position. The loaded shard skipped that job's first batches.
 

@@ -1,4 +1,4 @@
-# `recover --from` took an altered table in silence
+# 3303: `recover --from` took an altered table in silence
 
 **Found by** the tester of operations. Clipping was added after a snapshot. After the replay, the loaded shard had 2.5 where it had had 3.5.
 

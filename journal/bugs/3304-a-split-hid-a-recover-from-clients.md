@@ -1,4 +1,4 @@
-# A split hid a `recover` from clients
+# 3304: A split hid a `recover` from clients
 
 **Found by** the tester of splits. A client got no `PushesLost` when a new shard lost the pushes that its parent had saved. And after `recover` and then a split, an idle worker's next push ended in doubt.
 

@@ -1,4 +1,4 @@
-# A shard forgot its leaders too soon
+# 3305: A shard forgot its leaders too soon
 
 **Found by** the tester of known limits. A replica that alone held lost pushes gave them up in silence, once the others had had 1,024 leaders since.
 

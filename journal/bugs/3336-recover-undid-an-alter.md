@@ -6,7 +6,7 @@
 
 **Cause.** Of two lines of maps, the whole definition with the higher version won. Both lines use the same versions.
 
-**Fix.** Definitions are merged setting by setting ([3340](../3340-two-lines-of-maps.md)). Nodes report every table that differs from their map's, and the node that starts the catalog merges likewise.
+**Fix.** Definitions are merged setting by setting ([3340](../decisions/3340-two-lines-of-maps.md)). Nodes report every table that differs from their map's, and the node that starts the catalog merges likewise.
 
 **Tests.** `test_a_lifetime_that_was_lifted_deletes_no_rows`, `a_rate_that_the_log_has_set_since_the_plan_undoes_neither_its_name_nor_its_lifetime`, and those of `table/src/merge.rs`.
 

@@ -17,7 +17,7 @@ Until then it helps to acknowledge nothing, and its disk stays unproven through 
 
 To wait after every restart would be simpler. But then a crash of one process, beside a dead node and an outage of the catalog, would stop a shard whose disks are known to be current.
 
-**What remains, and why.** The former nodes may also have held a majority of the catalog. Then all that they hold and hear is as after a power cut, after which they must serve ([428](428-former-members-out-of-reach.md)).
+**What remains, and why.** The former nodes may also have held a majority of the catalog. Then all that they hold and hear is as after a power cut, after which they must serve ([428](0428-former-members-out-of-reach.md)).
 Or their marks have returned with their disks. Then all is as after a crash of their processes during an outage of the catalog. Only the simpler rule would stop that, at the price above.
 
 **Tests.** `test_drained_nodes_that_never_held_the_catalog_serve_no_old_rows`, `old_disks_wait_for_a_silent_catalog_even_through_another_restart`, `one_replica_that_has_rebooted_serves_without_the_catalog`.

@@ -2,7 +2,7 @@
 
 **Found** by the tester of known limits. A client was closed during a deletion of 400,000 rows of one shard, and 365,000 were left.
 
-**Cause.** Since [1441](../1441-what-a-full-node-takes.md), every large deletion went in pieces, so that a full node could take it. But most nodes are not full.
+**Cause.** Since [1441](../decisions/1441-what-a-full-node-takes.md), every large deletion went in pieces, so that a full node could take it. But most nodes are not full.
 
 **Fix.** It goes whole, and the client's later pushes to that shard wait for the answer. Only if it is refused for room do its pieces take its place.
 

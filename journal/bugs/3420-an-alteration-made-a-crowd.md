@@ -1,4 +1,4 @@
-# An alteration made a crowd that no message could carry
+# 3420: An alteration made a crowd that no message could carry
 
 **Found by** the tester of roles, prefixes and quotas.
 

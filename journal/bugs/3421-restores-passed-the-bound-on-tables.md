@@ -1,4 +1,4 @@
-# Restores at once passed the bound on tables
+# 3421: Restores at once passed the bound on tables
 
 **Found by** the tester of roles, prefixes and quotas.
 

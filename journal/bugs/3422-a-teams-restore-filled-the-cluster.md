@@ -1,4 +1,4 @@
-# A team's restore filled the cluster
+# 3422: A team's restore filled the cluster
 
 **Found by** the tester of roles, prefixes and quotas.
 

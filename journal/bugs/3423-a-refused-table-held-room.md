@@ -1,4 +1,4 @@
-# A table that its quota refused held room
+# 3423: A table that its quota refused held room
 
 **Found by** the tester of roles, prefixes and quotas.
 

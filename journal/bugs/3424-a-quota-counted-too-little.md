@@ -1,4 +1,4 @@
-# A quota counted less than the nodes reserve
+# 3424: A quota counted less than the nodes reserve
 
 **Found by** the tester of roles, prefixes and quotas.
 

@@ -1,4 +1,4 @@
-# A team's writers took a node past its memory limit
+# 3425: A team's writers took a node past its memory limit
 
 **Found by** the tester of roles, prefixes and quotas.
 

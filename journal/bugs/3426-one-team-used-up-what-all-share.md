@@ -1,4 +1,4 @@
-# One team used up what all share
+# 3426: One team used up what all share
 
 **Found by** the review of known limits.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Only the node with the connection knew whose a request was.
 
-**Fix.** See [the decision](../3420-what-a-token-can-take.md).
+**Fix.** See [the decision](../decisions/3420-what-a-token-can-take.md).
 
 **Test.** The tests of tables, writers, connections, cuts and sessions in `tests/test_team_bounds.py`.
 

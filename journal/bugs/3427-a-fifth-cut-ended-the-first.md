@@ -1,4 +1,4 @@
-# A fifth snapshot or clone of a table ended the first
+# 3427: A fifth snapshot or clone of a table ended the first
 
 **Found by** the testers of tables and of backups.
 

@@ -1,4 +1,4 @@
-# A team's offers stopped the expiry of all tables
+# 3428: A team's offers stopped the expiry of all tables
 
 **Found by** the review of known limits.
 

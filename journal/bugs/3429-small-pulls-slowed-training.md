@@ -1,4 +1,4 @@
-# A read token's small pulls slowed training tenfold
+# 3429: A read token's small pulls slowed training tenfold
 
 **Found by** the review of known limits.
 

@@ -1,4 +1,4 @@
-# A team could not restore its snapshot of many tables
+# 3430: A team could not restore its snapshot of many tables
 
 **Found by** the tester of roles, prefixes and quotas.
 

@@ -1,4 +1,4 @@
-# A team's restore stopped writers without a warning
+# 3431: A team's restore stopped writers without a warning
 
 **Found by** the tester of roles, prefixes and quotas.
 

@@ -1,4 +1,4 @@
-# A learning rate of -0.0 made replicas differ
+# 3432: A learning rate of -0.0 made replicas differ
 
 **Found by** the tester of roles, prefixes and quotas.
 

@@ -1,4 +1,4 @@
-# Rows expired while their granted push was arriving
+# 3433: Rows expired while their granted push was arriving
 
 **Found by** the second tester of the core.
 

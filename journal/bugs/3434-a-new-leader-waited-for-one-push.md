@@ -1,4 +1,4 @@
-# A new leader waited for only one push of each worker
+# 3434: A new leader waited for only one push of each worker
 
 **Found by** the second tester of the core.
 

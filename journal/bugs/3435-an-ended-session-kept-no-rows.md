@@ -1,4 +1,4 @@
-# A push whose session had ended kept no rows alive
+# 3435: A push whose session had ended kept no rows alive
 
 **Found by** the second tester of the core.
 

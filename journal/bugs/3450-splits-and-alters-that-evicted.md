@@ -4,7 +4,7 @@
 
 **Cause.** Each new division of pools trimmed every pool to its part, though the table fitted as a whole.
 
-**Fix.** Only a `max_rows` that falls trims so. Otherwise a pool keeps its rows until its next new one, as after [a restore](../3105-loads-into-bounded-tables.md). The rule goes by the definition, since rounding can lower a shard's part when `max_rows` grows.
+**Fix.** Only a `max_rows` that falls trims so. Otherwise a pool keeps its rows until its next new one, as after [a restore](../decisions/3105-loads-into-bounded-tables.md). The rule goes by the definition, since rounding can lower a shard's part when `max_rows` grows.
 Refusing such a split was the other option, but a table in use is always nearly full.
 
 **Cost.** A table can pass `max_rows` a little, until its fuller pools have each had a new row. A pool is still trimmed at eight standard deviations above its part. At level 1 an `alter` evicts as release 0.3.0 does.

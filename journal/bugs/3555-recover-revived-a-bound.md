@@ -4,7 +4,7 @@
 
 **How it showed.** A table got `max_rows=2000`, and the catalog went back to before that. Then 10,013 rows were acknowledged. `recover --yes` evicted 9,013 of them, and its plan named no lifetime.
 
-**Cause.** A lifetime that only one line had altered was taken whole, as the later one ([3340](../3340-two-lines-of-maps.md)). But the other line's rows may be later still.
+**Cause.** A lifetime that only one line had altered was taken whole, as the later one ([3340](../decisions/3340-two-lines-of-maps.md)). But the other line's rows may be later still.
 
 **Fix.** Between rival lines, the lifetime always spares the rows of both, even if one has the table as it was created. The plan names the result if it overrules an `alter`.
 

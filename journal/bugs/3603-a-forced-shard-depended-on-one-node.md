@@ -9,7 +9,7 @@
 **Fix.** It stays with each group that had three whole replicas until three voters know of each other. If the group is stuck before that, or the chosen node returns empty and refuses the order, it draws a plain plan, and carries it out once without asking, provided that this loses nothing more:
 all of the first plan's nodes but one still have their rows, the group regrew only onto those, no other node is given up, and nothing has halted or forked.
 
-The nodes cannot do this by themselves. The retired replicas cannot tell a lost disk from an unmounted one ([999](999-open-one-of-two-voters-loses-its-disk.md)), and only the operator has accepted a new history.
+The nodes cannot do this by themselves. The retired replicas cannot tell a lost disk from an unmounted one ([999](0999-open-one-of-two-voters-loses-its-disk.md)), and only the operator has accepted a new history.
 
 **Test.** `test_a_forced_shard_survives_the_loss_of_one_node`. A first version missed the refusal, and failed about half of the runs that harm the chosen node.
 

@@ -1,6 +1,6 @@
 # 3604: A split passed an unnoticed rollback on
 
-**Found by** the simulator ([2061](../2061-splits-in-the-simulator.md)).
+**Found by** the simulator ([2061](../reviews/2061-splits-in-the-simulator.md)).
 
 **How it showed.** Most of a shard's disks went back, and it was split before a worker spoke. The parent then halted, but the child gave that worker rows without its own acknowledged pushes.
 

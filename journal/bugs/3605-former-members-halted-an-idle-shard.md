@@ -1,6 +1,6 @@
 # 3605: Former members with a longer log halted an idle shard
 
-**Found by** a story of the simulator ([888](888-former-members-with-a-longer-log.md)).
+**Found by** a story of the simulator ([888](0888-former-members-with-a-longer-log.md)).
 
 **How it showed.** Two removed nodes returned on old disks, and elected thirty leaders. When they met the present members, who had saved no push since, the shard halted.
 

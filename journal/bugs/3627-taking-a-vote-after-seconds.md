@@ -1,6 +1,6 @@
 # 3627: Open: taking a silent voter's vote after a few seconds makes things worse
 
-**The problem** is that of [481](481-a-reboot-before-the-dead-node-is-given-up.md). A review proposed to shrink its window from the grace period to seconds, by the demotion of [3620](3620-a-reboot-beside-a-lost-zone.md).
+**The problem** is that of [481](0481-a-reboot-before-the-dead-node-is-given-up.md). A review proposed to shrink its window from the grace period to seconds, by the demotion of [3620](3620-a-reboot-beside-a-lost-zone.md).
 
 **The model** is `crates/model/src/demotion.rs`. It commits an entry in one step, and has three replicas.
 

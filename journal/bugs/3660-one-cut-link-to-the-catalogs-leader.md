@@ -1,6 +1,6 @@
 # 3660: One cut link to the catalog's leader
 
-**Found** when links were first [cut between voters](../1410-a-link-that-is-cut-between-two-voters.md), and shown on real processes by the tester of known limits.
+**Found** when links were first [cut between voters](../decisions/1410-a-link-that-is-cut-between-two-voters.md), and shown on real processes by the tester of known limits.
 
 **How it showed.** A client that could not reach the catalog's leader trained on, but could not create or restore a table, drain a node or pause repairs.
 A node that only that leader could not hear was given up.

@@ -1,6 +1,6 @@
 # 3661: Alterations restarted every rebuild
 
-**Found** by the tester of tables, and by the [check of promises](../2422-the-promise-check-of-0.4.0.md).
+**Found** by the tester of tables, and by the [check of promises](../reviews/2422-the-promise-check-of-0.4.0.md).
 
 **How it showed.** A rebuild of 5 s had not ended after 113 changes of an empty table's `max_rows`.
 

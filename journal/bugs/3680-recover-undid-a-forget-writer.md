@@ -6,7 +6,7 @@
 
 **Cause.** Only the shards' logs recorded the call, and those are what `recover` gives up.
 
-**Fix.** Once every shard has forgotten the name, the client has the catalog keep a [tombstone](../3684-tombstones-in-the-map.md) with a new version of the tables. A state or a snapshot with an earlier version may be from before the call, so `recover` makes that writer's positions unknown. Its next job is told to forget the name again.
+**Fix.** Once every shard has forgotten the name, the client has the catalog keep a [tombstone](../decisions/3684-tombstones-in-the-map.md) with a new version of the tables. A state or a snapshot with an earlier version may be from before the call, so `recover` makes that writer's positions unknown. Its next job is told to forget the name again.
 
 **Tests.** The first two in `test_tombstones.py`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The nodes that have left were only in the catalog's state. And a map that has forgotten a replica's claim cannot tell a dropped table from one of another line of maps, so it kept both.
 
-**Fix.** The map has [tombstones](../3684-tombstones-in-the-map.md) for both. A table that is known to be of another line is still kept.
+**Fix.** The map has [tombstones](../decisions/3684-tombstones-in-the-map.md) for both. A table that is known to be of another line is still kept.
 
 **Tests.** `test_a_drained_node_returns_drained_after_recover`, `test_a_shards_only_replica_brings_no_table_back_however_old_it_is`.
 

@@ -1,6 +1,6 @@
 # 3741: Nodes on one disk each counted all its room
 
-**Found by.** The fixer of [1530](../1530-a-backup-fits-its-disks.md), and the review of known limits.
+**Found by.** The fixer of [1530](../decisions/1530-a-backup-fits-its-disks.md), and the review of known limits.
 
 **How it showed.** Three nodes on 600 MiB took twice the rows that they should. Then no checkpoint fitted, and all pushes waited.
 

@@ -1,6 +1,6 @@
 # 3742: A tiny disk refused an import right after a drop
 
-**Found by.** The fixer of [1530](../1530-a-backup-fits-its-disks.md), who did not find the cause.
+**Found by.** The fixer of [1530](../decisions/1530-a-backup-fits-its-disks.md), who did not find the cause.
 
 **How it showed.** On disks of 200 MiB with one shard, 2 imports of 9 were refused. The nodes called their disks too small at 41 MB of rows, where 50 MB fit.
 

@@ -1,6 +1,6 @@
 # 3743: A small node's memory still creeps
 
-**Found by.** The hour of new IDs in [1850](../1850-an-hour-of-new-ids.md), which took a node of 512 MiB from 62 to 71 MiB.
+**Found by.** The hour of new IDs in [1850](../measurements/1850-an-hour-of-new-ids.md), which took a node of 512 MiB from 62 to 71 MiB.
 
 **How it showed again.** These runs had the same tables, and a fault every three seconds. The numbers are the resident MiB of the node that was never restarted.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The stand-in had one dimension.
 
-**Fix.** A program now sees two, and old optimizer states are regrouped ([3825](../3825-the-stand-in-reads-as-a-matrix.md)).
+**Fix.** A program now sees two, and old optimizer states are regrouped ([3825](../decisions/3825-the-stand-in-reads-as-a-matrix.md)).
 
 **Tests.** `test_freezing_all_matrices_freezes_the_rows` and `test_torch_dimensions.py`.
 

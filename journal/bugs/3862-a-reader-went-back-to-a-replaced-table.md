@@ -1,6 +1,6 @@
 # 3862: A reader went back to the table that a restore had replaced
 
-**Found by** trying [a lead](../3860-what-came-of-the-leads.md).
+**Found by** trying [a lead](../reviews/3860-what-came-of-the-leads.md).
 
 **How it showed.** A table was restored, and the catalog went back to before that. `recover` kept both tables, and set the old one aside. A running reader then silently pulled initial values from a sound shard.
 

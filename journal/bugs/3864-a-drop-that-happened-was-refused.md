@@ -1,6 +1,6 @@
 # 3864: A drop that had happened was called refused
 
-**Found by** trying [a lead](../3860-what-came-of-the-leads.md), in a story of the client.
+**Found by** trying [a lead](../reviews/3860-what-came-of-the-leads.md), in a story of the client.
 
 **How it showed.** A drop's answer is lost with its connection. The client has meanwhile been given a train token, so its second copy is refused. The call raised that refusal, though the table was gone.
 

@@ -1,6 +1,6 @@
 # 3865: A drain crowded a zone while its own zone rebooted
 
-**Found by** trying [a lead](../3860-what-came-of-the-leads.md), in the simulator.
+**Found by** trying [a lead](../reviews/3860-what-came-of-the-leads.md), in the simulator.
 
 **How it showed.** Repairs were paused, a node was being drained, and its zone rebooted. Its replicas went to the other two zones, one of which could then save pushes by itself.
 

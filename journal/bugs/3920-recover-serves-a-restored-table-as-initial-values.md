@@ -1,4 +1,4 @@
-# `recover` served a restored or cloned table as initial values
+# 3920: `recover` served a restored or cloned table as initial values
 
 **Found by** the tester of pairs of operations.
 

@@ -1,4 +1,4 @@
-# `recover --from` missed a writer's name that was reused before `upgrade finalize`
+# 3921: `recover --from` missed a writer's name that was reused before `upgrade finalize`
 
 **Found by** the tester of upgrades.
 

@@ -1,4 +1,4 @@
-# After a restore and a swap, `recover --from` loaded each table with the other's rows
+# 3922: After a restore and a swap, `recover --from` loaded each table with the other's rows
 
 **Found by** the tester of pairs of operations.
 

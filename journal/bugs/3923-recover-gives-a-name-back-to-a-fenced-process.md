@@ -1,4 +1,4 @@
-# `recover` gives a writer's name back to a fenced process
+# 3923: `recover` gives a writer's name back to a fenced process
 
 **Found by** the tester of pairs of operations.
 
@@ -14,6 +14,6 @@ would end all named writers, which are promised to need no restart. That is wors
 Two other ways were considered, and not built. The live process could repeat its request to take the name, but the old one may come first, and of two that took it since
 the checkpoint the earlier could win. Or `connect` could record each change of holder in the map, as `forget_writer` does. That would be right, but it makes every restart of a worker a change of the map, which waits for the catalog.
 
-**Fix.** The price was accepted later, and `recover` now fences every writer. See [4240](../4240-a-shard-believes-only-its-own-log.md).
+**Fix.** The price was accepted later, and `recover` now fences every writer. See [4240](../decisions/4240-a-shard-believes-only-its-own-log.md).
 
 **Test.** `tests/writers/test_recover_fences_writers.py`.

@@ -1,6 +1,6 @@
 # 3950: Two identical swaps counted as one
 
-**Found by** trying [a lead](../3860-what-came-of-the-leads.md).
+**Found by** trying [a lead](../reviews/3860-what-came-of-the-leads.md).
 
 **How it showed.** A swap's request was lost, and another client swapped the same names meanwhile. Both calls returned, but the names were exchanged once.
 The repeat of a swap that had timed out was wrong in both directions: it took a rival's swap for its own, and it made its own again if a rival had swapped back.

@@ -12,4 +12,4 @@ A graph break also gave the right shape, but made `fullgraph=True` raise. Showin
 **Tests.** Those of zeros, backups, clipping and graphs in `test_torch_dimensions.py`.
 
 **Left.** The gradient, saved values and results of operations are vectors, as is `data` in compiled code. So comparisons with `p.shape` fail, and operations that need a matrix raise.
-The closure of a third party's optimizer that holds no module also sees a vector. A real matrix would cure these, but breaks saved states ([3493](../3493-the-stand-in-stays-a-vector.md)).
+The closure of a third party's optimizer that holds no module also sees a vector. A real matrix would cure these, but breaks saved states ([3493](../decisions/3493-the-stand-in-stays-a-vector.md)).

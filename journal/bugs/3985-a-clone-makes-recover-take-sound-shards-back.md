@@ -1,4 +1,4 @@
-# A clone made `recover --from` take sound shards back to the snapshot
+# 3985: A clone made `recover --from` take sound shards back to the snapshot
 
 **Found by** the tester of the fix of [3920](3920-recover-serves-a-restored-table-as-initial-values.md), which caused it. It was never released.
 

@@ -1,4 +1,4 @@
-# A failed `recover --from` hid the last whole replica
+# 3986: A failed `recover --from` hid the last whole replica
 
 **Found by** the tester of the fix of [3920](3920-recover-serves-a-restored-table-as-initial-values.md), which caused it. It was never released.
 

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_push_of_empty_sections_takes_no_replica_past_its_memory_limit_then_or_at_a_restart`. Its case with one thread failed among the heavy tests too, at a load of about 70. That case still checks the memory, with or without an answer. The answer is the subject of `test_a_push_of_empty_sections_is_answered_by_nodes_with_one_thread`, an expected failure.
 
-**Fixed** by a bound on all sections, empty or not ([4841](../4841-what-the-server-enforces.md)). The test is no longer an expected failure.
+**Fixed** by a bound on all sections, empty or not ([4841](../decisions/4841-what-the-server-enforces.md)). The test is no longer an expected failure.

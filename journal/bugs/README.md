@@ -5,45 +5,45 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 
 ## `recover`
 
-- [120: `recover` started a shard empty after it had promised to lose nothing](120-an-order-names-its-source.md)
-- [121: `recover` preferred any replica, however old, to the newest checkpoint](121-an-old-replica-beat-a-new-checkpoint.md)
-- [122: `recover` of a catalog that was rolled back ignored the newest map](122-the-newest-map-was-ignored.md)
-- [123: `recover` dropped all rows behind one bad byte, though sound checkpoints existed](123-a-damaged-checkpoint-passed-for-whole.md)
-- [124: Of two histories, `recover` kept the one that the map named](124-the-empty-history-was-kept.md)
-- [125: `recover` of the catalog took a map that was never committed](125-a-map-that-was-never-committed.md)
-- [126: Two runs of `recover` at once blocked each other](126-two-runs-blocked-each-other.md)
-- [127: `recover` waited out its timeout if the chosen node rebooted](127-recover-waited-for-a-rebooted-node.md)
-- [128: `recover --force all` exited with 0 though it had left shards alone](128-recover-succeeded-with-shards-left-alone.md)
-- [140: After `recover`, a minority acknowledged](140-a-minority-acknowledged.md)
-- [141: A replica that was invited before `recover` had pushes applied twice](141-invited-before-recover.md)
-- [142: `recover` had the other replicas deleted before it had a second](142-deleted-on-one-disks-word.md)
-- [280: A forced `recover` that nobody had heard of undid all later pushes](280-a-forced-history-that-nobody-heard-of.md)
-- [281: A table that `recover` brought back lost its rows at a restart](281-a-table-that-came-back-lost-its-rows.md)
-- [282: `recover` dropped tables that only shards still knew](282-tables-that-only-shards-knew.md)
-- [283: Open: `recover` from a deposed leader can apply a push that was refused](283-a-refused-push-is-applied.md)
-- [284: Two forced runs of `recover` at once halted a sound shard](284-two-forced-runs-halted-a-shard.md)
-- [295: `recover` dropped a table that only another node's checkpoint knew](295-a-table-in-another-nodes-checkpoint.md)
-- [300: `recover` lost pushes to a read error that had passed](300-a-read-error-that-had-passed.md)
-- [301: Two forced runs of `recover` halted a sound shard](301-two-forced-runs-halted-a-shard.md)
-- [310: Of five replicas, the first copy after `recover` replaced a better checkpoint](310-the-first-copy-of-five.md)
-- [311: Two of three voters of five answered nothing at all](311-two-of-three-voters-answered-nothing.md)
-- [312: `status` hid that a replica had no room to retire](312-no-room-to-retire.md)
-- [330: Unreadable replicas came back in a history that the map had replaced](330-an-unreadable-replica-missed-the-map.md)
-- [331: Unreadable replicas could come back beside a `recover` that nobody has heard of](331-unreadable-beside-an-unknown-recover.md)
-- [351: `recover` dropped the table of a checkpoint that was read at the second attempt](351-the-tables-of-a-checkpoint-that-was-read-late.md)
-- [371: The rank of a replica without members overflowed](371-the-rank-of-a-replica-without-members.md)
-- [372: A regrowing shard of five shows pushes that two disks hold](372-a-regrowing-shard-shows-too-much.md)
-- [375: A `recover` that was refused, since the shard "still serves", had stopped it](375-a-refused-recover-had-stopped-the-shard.md)
-- [380: Three voters of five showed what two of them held](380-three-of-five-show-what-three-hold.md)
-- [382: After `recover`, an unread log went before a majority held the shard](382-an-unread-log-outlives-a-minority.md)
-- [383: A `recover` that was refused dropped a table that only unseen nodes knew](383-a-refused-recover-dropped-a-table.md)
-- [385: An objection after a majority had retired gave the wrong advice](385-a-late-objection.md)
-- [565: A client opened a table that only two of five replicas held](565-a-table-that-two-of-five-hold.md)
-- [566: A shard was started anew over the rows that its node could not read](566-a-shard-began-over-its-unread-rows.md)
-- [926: Unreadable replicas served the old history though the new one had invited their nodes](926-an-invitation-retired-no-unreadable-replica.md)
-- [950: Beside a node that was up and not heard, `status` did not name `recover`](950-a-node-that-is-up-and-not-heard.md)
-- [966: A replica that retired passed on entries that were never committed](966-a-retiring-replica-fed-a-copy.md)
-- [974: `recover` and an empty node waited for each other](974-recover-waited-for-an-empty-node.md)
+- [0120: `recover` started a shard empty after it had promised to lose nothing](0120-an-order-names-its-source.md)
+- [0121: `recover` preferred any replica, however old, to the newest checkpoint](0121-an-old-replica-beat-a-new-checkpoint.md)
+- [0122: `recover` of a catalog that was rolled back ignored the newest map](0122-the-newest-map-was-ignored.md)
+- [0123: `recover` dropped all rows behind one bad byte, though sound checkpoints existed](0123-a-damaged-checkpoint-passed-for-whole.md)
+- [0124: Of two histories, `recover` kept the one that the map named](0124-the-empty-history-was-kept.md)
+- [0125: `recover` of the catalog took a map that was never committed](0125-a-map-that-was-never-committed.md)
+- [0126: Two runs of `recover` at once blocked each other](0126-two-runs-blocked-each-other.md)
+- [0127: `recover` waited out its timeout if the chosen node rebooted](0127-recover-waited-for-a-rebooted-node.md)
+- [0128: `recover --force all` exited with 0 though it had left shards alone](0128-recover-succeeded-with-shards-left-alone.md)
+- [0140: After `recover`, a minority acknowledged](0140-a-minority-acknowledged.md)
+- [0141: A replica that was invited before `recover` had pushes applied twice](0141-invited-before-recover.md)
+- [0142: `recover` had the other replicas deleted before it had a second](0142-deleted-on-one-disks-word.md)
+- [0280: A forced `recover` that nobody had heard of undid all later pushes](0280-a-forced-history-that-nobody-heard-of.md)
+- [0281: A table that `recover` brought back lost its rows at a restart](0281-a-table-that-came-back-lost-its-rows.md)
+- [0282: `recover` dropped tables that only shards still knew](0282-tables-that-only-shards-knew.md)
+- [0283: Open: `recover` from a deposed leader can apply a push that was refused](0283-a-refused-push-is-applied.md)
+- [0284: Two forced runs of `recover` at once halted a sound shard](0284-two-forced-runs-halted-a-shard.md)
+- [0295: `recover` dropped a table that only another node's checkpoint knew](0295-a-table-in-another-nodes-checkpoint.md)
+- [0300: `recover` lost pushes to a read error that had passed](0300-a-read-error-that-had-passed.md)
+- [0301: Two forced runs of `recover` halted a sound shard](0301-two-forced-runs-halted-a-shard.md)
+- [0310: Of five replicas, the first copy after `recover` replaced a better checkpoint](0310-the-first-copy-of-five.md)
+- [0311: Two of three voters of five answered nothing at all](0311-two-of-three-voters-answered-nothing.md)
+- [0312: `status` hid that a replica had no room to retire](0312-no-room-to-retire.md)
+- [0330: Unreadable replicas came back in a history that the map had replaced](0330-an-unreadable-replica-missed-the-map.md)
+- [0331: Unreadable replicas could come back beside a `recover` that nobody has heard of](0331-unreadable-beside-an-unknown-recover.md)
+- [0351: `recover` dropped the table of a checkpoint that was read at the second attempt](0351-the-tables-of-a-checkpoint-that-was-read-late.md)
+- [0371: The rank of a replica without members overflowed](0371-the-rank-of-a-replica-without-members.md)
+- [0372: A regrowing shard of five shows pushes that two disks hold](0372-a-regrowing-shard-shows-too-much.md)
+- [0375: A `recover` that was refused, since the shard "still serves", had stopped it](0375-a-refused-recover-had-stopped-the-shard.md)
+- [0380: Three voters of five showed what two of them held](0380-three-of-five-show-what-three-hold.md)
+- [0382: After `recover`, an unread log went before a majority held the shard](0382-an-unread-log-outlives-a-minority.md)
+- [0383: A `recover` that was refused dropped a table that only unseen nodes knew](0383-a-refused-recover-dropped-a-table.md)
+- [0385: An objection after a majority had retired gave the wrong advice](0385-a-late-objection.md)
+- [0565: A client opened a table that only two of five replicas held](0565-a-table-that-two-of-five-hold.md)
+- [0566: A shard was started anew over the rows that its node could not read](0566-a-shard-began-over-its-unread-rows.md)
+- [0926: Unreadable replicas served the old history though the new one had invited their nodes](0926-an-invitation-retired-no-unreadable-replica.md)
+- [0950: Beside a node that was up and not heard, `status` did not name `recover`](0950-a-node-that-is-up-and-not-heard.md)
+- [0966: A replica that retired passed on entries that were never committed](0966-a-retiring-replica-fed-a-copy.md)
+- [0974: `recover` and an empty node waited for each other](0974-recover-waited-for-an-empty-node.md)
 - [1070: `recover` left a restored table staged, so that it was dropped](1070-a-restored-table-was-staged-again.md)
 - [1130: `recover` of the catalog took a learning rate back](1130-recover-took-a-rate-back.md)
 - [1131: What was left of a replaced table kept its name](1131-a-remnant-kept-the-name.md)
@@ -88,28 +88,28 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 
 ## Old disks and former members
 
-- [160: A catalog that was rolled back deleted rows in a sound shard](160-a-shard-knows-its-map.md)
-- [425: A mark that was copied with its disk vouched for that disk](425-a-copied-mark.md)
-- [426: Former members that had left the list served old rows for good](426-former-members-that-left-the-list.md)
-- [427: Former members that took no push halted a sound cluster](427-a-branch-without-pushes.md)
-- [428: Open: former members that nobody can reach](428-former-members-out-of-reach.md)
-- [435: Former members deleted the pushes that they had acknowledged](435-a-former-branch-deleted-its-pushes.md)
-- [436: The present map could give way to that of former members](436-the-present-map-gave-way.md)
-- [580: One stale mark and a removed voter made a majority](580-a-stale-mark-and-a-removed-voter.md)
-- [720: A replica without room erased the pushes that the others had lost](720-a-full-replica-erased-what-the-others-had-lost.md)
-- [721: Former members deleted a push that none knew to be committed](721-a-push-that-no-former-member-knows-of.md)
-- [722: Former members deleted a replica that they could not read](722-an-unreadable-former-replica.md)
-- [723: Busy former members deleted a replica of the present catalog](723-a-catalog-replica-on-both-sides.md)
-- [740: Former members were dismissed for a push that was too old to check](740-a-forgotten-push-counted-as-held.md)
-- [741: A replica without room took an echo for an answer](741-an-echo-was-taken-for-an-answer.md)
-- [886: `status` asked for memory while an old replica barred a repair](886-status-hid-a-replica-that-barred-a-repair.md)
-- [887: Open: pushes that nobody can check](887-pushes-that-nobody-can-check.md)
-- [888: Open: former members with a longer log can halt a sound shard](888-former-members-with-a-longer-log.md)
-- [940: A copy took the place of a former member's checkpoint](940-a-copy-replaced-a-former-members-checkpoint.md)
-- [941: Pushes in a former member's checkpoint halted nothing](941-a-checkpoints-pushes-halted-nothing.md)
-- [942: A map of former members with a higher version halted the catalog](942-a-longer-map-halted-the-catalog.md)
-- [943: The record of a removed replica stayed for good](943-the-record-of-a-removed-replica-stayed.md)
-- [998: In memory mode a record without any push stayed for good](998-a-record-without-pushes-stayed.md)
+- [0160: A catalog that was rolled back deleted rows in a sound shard](0160-a-shard-knows-its-map.md)
+- [0425: A mark that was copied with its disk vouched for that disk](0425-a-copied-mark.md)
+- [0426: Former members that had left the list served old rows for good](0426-former-members-that-left-the-list.md)
+- [0427: Former members that took no push halted a sound cluster](0427-a-branch-without-pushes.md)
+- [0428: Open: former members that nobody can reach](0428-former-members-out-of-reach.md)
+- [0435: Former members deleted the pushes that they had acknowledged](0435-a-former-branch-deleted-its-pushes.md)
+- [0436: The present map could give way to that of former members](0436-the-present-map-gave-way.md)
+- [0580: One stale mark and a removed voter made a majority](0580-a-stale-mark-and-a-removed-voter.md)
+- [0720: A replica without room erased the pushes that the others had lost](0720-a-full-replica-erased-what-the-others-had-lost.md)
+- [0721: Former members deleted a push that none knew to be committed](0721-a-push-that-no-former-member-knows-of.md)
+- [0722: Former members deleted a replica that they could not read](0722-an-unreadable-former-replica.md)
+- [0723: Busy former members deleted a replica of the present catalog](0723-a-catalog-replica-on-both-sides.md)
+- [0740: Former members were dismissed for a push that was too old to check](0740-a-forgotten-push-counted-as-held.md)
+- [0741: A replica without room took an echo for an answer](0741-an-echo-was-taken-for-an-answer.md)
+- [0886: `status` asked for memory while an old replica barred a repair](0886-status-hid-a-replica-that-barred-a-repair.md)
+- [0887: Open: pushes that nobody can check](0887-pushes-that-nobody-can-check.md)
+- [0888: Open: former members with a longer log can halt a sound shard](0888-former-members-with-a-longer-log.md)
+- [0940: A copy took the place of a former member's checkpoint](0940-a-copy-replaced-a-former-members-checkpoint.md)
+- [0941: Pushes in a former member's checkpoint halted nothing](0941-a-checkpoints-pushes-halted-nothing.md)
+- [0942: A map of former members with a higher version halted the catalog](0942-a-longer-map-halted-the-catalog.md)
+- [0943: The record of a removed replica stayed for good](0943-the-record-of-a-removed-replica-stayed.md)
+- [0998: In memory mode a record without any push stayed for good](0998-a-record-without-pushes-stayed.md)
 - [1010: Pushes in a former member's damaged log halted nothing](1010-pushes-in-a-damaged-log-halted-nothing.md)
 - [1011: A late piece named an entry as committed that never was](1011-a-late-piece-named-an-uncommitted-entry.md)
 - [1013: Former members with a higher index were not dismissed](1013-former-members-with-a-higher-index-stayed.md)
@@ -131,32 +131,32 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 
 ## Damaged, full and unreadable disks
 
-- [129: A checkpoint did not name its cluster](129-a-checkpoint-of-another-cluster.md)
-- [152: One failed read erased a replica's log](152-a-failed-read-erased-a-log.md)
-- [153: A move in memory mode deleted the only checkpoints](153-a-move-in-memory-mode.md)
-- [154: `embedps up` erased the marks](154-up-erased-the-marks.md)
-- [155: `embedps up` ran `init` over a damaged node](155-up-over-a-damaged-node.md)
-- [156: A damaged entry cost a replica its sound rows](156-a-damaged-entry-cost-the-rows.md)
-- [157: A checkpoint was deleted for a history that did not know of it](157-a-checkpoint-of-a-rival-history.md)
-- [292: The kept log of an unreadable replica filled the disk for good](292-a-kept-log-filled-the-disk-for-good.md)
-- [293: An invitation erased a log that might have been sound](293-an-invitation-erased-an-unread-log.md)
-- [294: In memory mode, no replica was rebuilt without room for a checkpoint](294-no-rebuild-without-room-for-a-checkpoint.md)
-- [340: Going back to 0.2.0 cost every node its log](340-going-back-cost-the-log.md)
-- [350: A copy that had lost its source hid a replica that could be read again](350-a-stranded-copy-hid-a-sound-replica.md)
-- [353: Two bugs of a log that cannot be read stay open](353-two-open-bugs-of-an-unread-log.md)
-- [365: A node stayed without a cluster though it could read the catalog's checkpoint again](365-a-map-that-was-read-late.md)
-- [381: The log of an unreadable replica filled the disk](381-an-unreadable-log-is-parked.md)
-- [384: A node that could not read its checkpoints joined another cluster](384-unreadable-checkpoints-joined-another-cluster.md)
-- [433: A node that could not free its log said now and then that its disk was well](433-a-full-log-that-flickered.md)
-- [525: A node without room for checkpoints reported no trouble while it copied](525-no-trouble-while-copying.md)
-- [567: A restart skipped a `Clear` among parked entries](567-a-parked-clear-was-skipped.md)
-- [621: With one node down, the others filled their disks with log for it](621-log-for-an-absent-node.md)
-- [622: A small disk filled for good with the default log](622-a-small-disk-filled-for-good.md)
-- [623: A node exited if it had more replicas than descriptors](623-more-replicas-than-descriptors.md)
-- [624: The log passed `--log-limit` if the map was larger than one of its files](624-a-large-map-and-a-small-log.md)
-- [817: Tables that took turns put checkpoints off for good in memory mode](817-checkpoints-put-off-for-good.md)
-- [897: Open at first: tables that take turns faster than the disk, in memory mode](897-tables-faster-than-the-disk.md)
-- [968: In memory mode, new tables that took turns faster than the disk put checkpoints off](968-an-overdue-checkpoint-leaves-new-tables-out.md)
+- [0129: A checkpoint did not name its cluster](0129-a-checkpoint-of-another-cluster.md)
+- [0152: One failed read erased a replica's log](0152-a-failed-read-erased-a-log.md)
+- [0153: A move in memory mode deleted the only checkpoints](0153-a-move-in-memory-mode.md)
+- [0154: `embedps up` erased the marks](0154-up-erased-the-marks.md)
+- [0155: `embedps up` ran `init` over a damaged node](0155-up-over-a-damaged-node.md)
+- [0156: A damaged entry cost a replica its sound rows](0156-a-damaged-entry-cost-the-rows.md)
+- [0157: A checkpoint was deleted for a history that did not know of it](0157-a-checkpoint-of-a-rival-history.md)
+- [0292: The kept log of an unreadable replica filled the disk for good](0292-a-kept-log-filled-the-disk-for-good.md)
+- [0293: An invitation erased a log that might have been sound](0293-an-invitation-erased-an-unread-log.md)
+- [0294: In memory mode, no replica was rebuilt without room for a checkpoint](0294-no-rebuild-without-room-for-a-checkpoint.md)
+- [0340: Going back to 0.2.0 cost every node its log](0340-going-back-cost-the-log.md)
+- [0350: A copy that had lost its source hid a replica that could be read again](0350-a-stranded-copy-hid-a-sound-replica.md)
+- [0353: Two bugs of a log that cannot be read stay open](0353-two-open-bugs-of-an-unread-log.md)
+- [0365: A node stayed without a cluster though it could read the catalog's checkpoint again](0365-a-map-that-was-read-late.md)
+- [0381: The log of an unreadable replica filled the disk](0381-an-unreadable-log-is-parked.md)
+- [0384: A node that could not read its checkpoints joined another cluster](0384-unreadable-checkpoints-joined-another-cluster.md)
+- [0433: A node that could not free its log said now and then that its disk was well](0433-a-full-log-that-flickered.md)
+- [0525: A node without room for checkpoints reported no trouble while it copied](0525-no-trouble-while-copying.md)
+- [0567: A restart skipped a `Clear` among parked entries](0567-a-parked-clear-was-skipped.md)
+- [0621: With one node down, the others filled their disks with log for it](0621-log-for-an-absent-node.md)
+- [0622: A small disk filled for good with the default log](0622-a-small-disk-filled-for-good.md)
+- [0623: A node exited if it had more replicas than descriptors](0623-more-replicas-than-descriptors.md)
+- [0624: The log passed `--log-limit` if the map was larger than one of its files](0624-a-large-map-and-a-small-log.md)
+- [0817: Tables that took turns put checkpoints off for good in memory mode](0817-checkpoints-put-off-for-good.md)
+- [0897: Open at first: tables that take turns faster than the disk, in memory mode](0897-tables-faster-than-the-disk.md)
+- [0968: In memory mode, new tables that took turns faster than the disk put checkpoints off](0968-an-overdue-checkpoint-leaves-new-tables-out.md)
 - [1055: In memory mode, tables that were made ahead of their turns put checkpoints off](1055-tables-that-were-empty-at-the-beginning.md)
 - [1056: Open: in memory mode, tables that have a few rows before their turns](1056-open-tables-with-rows-before-their-turns.md)
 - [1120: Open: logs that are full by turns send replicas from one copy into the next](1120-open-logs-that-are-full-by-turns.md)
@@ -172,34 +172,34 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 
 ## Elections, reboots and cut links
 
-- [171: A leader with a hung disk stayed while a follower recovered](171-a-hung-leader-and-a-recovering-follower.md)
-- [172: A new leader whose entries did not get through stayed](172-a-leader-that-never-takes-office.md)
-- [173: A follower that could confirm nothing kept a leader of five in office](173-a-majority-that-cannot-write.md)
-- [174: A leader that could not get the map stayed](174-a-leader-without-the-map.md)
-- [175: No leader was elected while a survivor's syncs took half a second](175-elections-and-slow-disks.md)
-- [251: Shards that waited their turn for the reserve were kept electing](251-waiting-for-the-reserve.md)
-- [252: One client could make `status` say that a shard refuses pushes](252-a-client-made-status-unhealthy.md)
-- [253: A follower that caught up passed its log's limit](253-a-follower-passed-its-log-limit.md)
-- [254: A slow leader stayed while one follower was cut off from it](254-a-slow-leader-and-a-follower-that-it-cannot-reach.md)
-- [255: The catalog was handed again and again to a node that could not win](255-handing-the-catalog-to-a-slow-disk.md)
-- [273: A shard that had never been away needed the catalog to take its tables](273-a-claim-that-was-renewed-too-late.md)
-- [302: A rebooted replica waited for a voter whose disk hung](302-a-hung-witness.md)
-- [432: Two leaders were voted out in turn, for a follower that could not be elected](432-leaders-took-turns-for-a-laggard.md)
-- [434: A recovering replica never got its tail](434-a-tail-that-was-evicted-between-tries.md)
-- [437: Two choked nodes took turns, since the quick one got its entries last](437-the-quick-follower-was-served-last.md)
-- [480: One node was dead, a second rebooted, and their shards refused](480-a-dead-voter-and-a-reboot.md)
-- [481: Open: a reboot before the dead node is given up](481-a-reboot-before-the-dead-node-is-given-up.md)
-- [482: One node was stuck, a second rebooted, and their shards refused](482-a-stuck-voter-and-a-reboot.md)
-- [581: A leader that could not hear a sound voter removed it](581-a-deaf-leader-removed-a-sound-voter.md)
-- [582: A recovering replica was behind all that its witness could read](582-behind-every-witness.md)
-- [801: `status` missed a link that loses only large packets](801-status-missed-lost-large-packets.md)
-- [802: Mended for few shards: one node could send nothing large, another rebooted, and their shards refused](802-a-tail-in-fragments.md)
-- [803: A disk hung while its node loaded, another node rebooted, and their shards refused](803-a-tail-from-a-node-that-loads.md)
-- [906: With many shards, not even statuses got through a wrong MTU](906-small-packets-for-small-notes.md)
-- [909: A leader kept handing over to a node that got entries but no votes](909-a-handover-that-keeps-failing.md)
-- [951: The catalog was handed to a very slow node again and again](951-the-catalog-was-handed-to-a-slow-node.md)
-- [953: A leader with a very slow disk kept its shard](953-a-slow-leader-kept-its-shard.md)
-- [999: Open: one of two voters loses its disk](999-open-one-of-two-voters-loses-its-disk.md)
+- [0171: A leader with a hung disk stayed while a follower recovered](0171-a-hung-leader-and-a-recovering-follower.md)
+- [0172: A new leader whose entries did not get through stayed](0172-a-leader-that-never-takes-office.md)
+- [0173: A follower that could confirm nothing kept a leader of five in office](0173-a-majority-that-cannot-write.md)
+- [0174: A leader that could not get the map stayed](0174-a-leader-without-the-map.md)
+- [0175: No leader was elected while a survivor's syncs took half a second](0175-elections-and-slow-disks.md)
+- [0251: Shards that waited their turn for the reserve were kept electing](0251-waiting-for-the-reserve.md)
+- [0252: One client could make `status` say that a shard refuses pushes](0252-a-client-made-status-unhealthy.md)
+- [0253: A follower that caught up passed its log's limit](0253-a-follower-passed-its-log-limit.md)
+- [0254: A slow leader stayed while one follower was cut off from it](0254-a-slow-leader-and-a-follower-that-it-cannot-reach.md)
+- [0255: The catalog was handed again and again to a node that could not win](0255-handing-the-catalog-to-a-slow-disk.md)
+- [0273: A shard that had never been away needed the catalog to take its tables](0273-a-claim-that-was-renewed-too-late.md)
+- [0302: A rebooted replica waited for a voter whose disk hung](0302-a-hung-witness.md)
+- [0432: Two leaders were voted out in turn, for a follower that could not be elected](0432-leaders-took-turns-for-a-laggard.md)
+- [0434: A recovering replica never got its tail](0434-a-tail-that-was-evicted-between-tries.md)
+- [0437: Two choked nodes took turns, since the quick one got its entries last](0437-the-quick-follower-was-served-last.md)
+- [0480: One node was dead, a second rebooted, and their shards refused](0480-a-dead-voter-and-a-reboot.md)
+- [0481: Open: a reboot before the dead node is given up](0481-a-reboot-before-the-dead-node-is-given-up.md)
+- [0482: One node was stuck, a second rebooted, and their shards refused](0482-a-stuck-voter-and-a-reboot.md)
+- [0581: A leader that could not hear a sound voter removed it](0581-a-deaf-leader-removed-a-sound-voter.md)
+- [0582: A recovering replica was behind all that its witness could read](0582-behind-every-witness.md)
+- [0801: `status` missed a link that loses only large packets](0801-status-missed-lost-large-packets.md)
+- [0802: Mended for few shards: one node could send nothing large, another rebooted, and their shards refused](0802-a-tail-in-fragments.md)
+- [0803: A disk hung while its node loaded, another node rebooted, and their shards refused](0803-a-tail-from-a-node-that-loads.md)
+- [0906: With many shards, not even statuses got through a wrong MTU](0906-small-packets-for-small-notes.md)
+- [0909: A leader kept handing over to a node that got entries but no votes](0909-a-handover-that-keeps-failing.md)
+- [0951: The catalog was handed to a very slow node again and again](0951-the-catalog-was-handed-to-a-slow-node.md)
+- [0953: A leader with a very slow disk kept its shard](0953-a-slow-leader-kept-its-shard.md)
+- [0999: Open: one of two voters loses its disk](0999-open-one-of-two-voters-loses-its-disk.md)
 - [1025: A pause passed for a lasting leader](1025-a-pause-passed-for-a-lasting-leader.md)
 - [1026: A follower that never heard the question held up every push](1026-a-deaf-follower-held-up-every-push.md)
 - [1027: Open: a relay that loses answers passes for a way to the leader](1027-open-a-relay-that-loses-answers.md)
@@ -215,21 +215,21 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 
 ## Forming, draining and repairing a cluster
 
-- [429: A second `init` made a second cluster](429-a-second-init.md)
-- [430: A seed that restarted during `init` helped to found a second cluster](430-a-seed-that-restarts-during-init.md)
-- [431: A drained node was called back by its old cluster](431-a-drained-node-called-back.md)
-- [483: Shards that waited for `recover` held up the repair of others](483-leaderless-shards-held-up-repairs.md)
-- [484: A dead node was never given up while the catalog's leader kept changing](484-silence-was-counted-anew.md)
-- [485: Two drains at once left too few nodes](485-two-drains-at-once.md)
-- [486: `status` called an idle cluster healthy that could spare no node](486-healthy-while-idle.md)
-- [487: `status` called a healthy cluster down from 600 ms away](487-status-from-far-away.md)
-- [488: A node that kept dying while it loaded was never replaced](488-a-node-that-dies-while-it-loads.md)
-- [628: Two drains that arrived in one turn were both accepted](628-two-drains-in-one-turn.md)
-- [734: A drain ended before the map knew, and the node was called back](734-a-drain-ended-before-the-map-knew.md)
-- [851: A drain gave up waiting for the maps](851-a-drain-gave-up-waiting.md)
-- [916: An old map called a drained node back](916-an-old-map-called-a-drained-node-back.md)
-- [917: Two drains that never ended](917-drains-that-never-ended.md)
-- [975: `init` slipped between two calls of a large cluster](975-init-slipped-between-two-calls.md)
+- [0429: A second `init` made a second cluster](0429-a-second-init.md)
+- [0430: A seed that restarted during `init` helped to found a second cluster](0430-a-seed-that-restarts-during-init.md)
+- [0431: A drained node was called back by its old cluster](0431-a-drained-node-called-back.md)
+- [0483: Shards that waited for `recover` held up the repair of others](0483-leaderless-shards-held-up-repairs.md)
+- [0484: A dead node was never given up while the catalog's leader kept changing](0484-silence-was-counted-anew.md)
+- [0485: Two drains at once left too few nodes](0485-two-drains-at-once.md)
+- [0486: `status` called an idle cluster healthy that could spare no node](0486-healthy-while-idle.md)
+- [0487: `status` called a healthy cluster down from 600 ms away](0487-status-from-far-away.md)
+- [0488: A node that kept dying while it loaded was never replaced](0488-a-node-that-dies-while-it-loads.md)
+- [0628: Two drains that arrived in one turn were both accepted](0628-two-drains-in-one-turn.md)
+- [0734: A drain ended before the map knew, and the node was called back](0734-a-drain-ended-before-the-map-knew.md)
+- [0851: A drain gave up waiting for the maps](0851-a-drain-gave-up-waiting.md)
+- [0916: An old map called a drained node back](0916-an-old-map-called-a-drained-node-back.md)
+- [0917: Two drains that never ended](0917-drains-that-never-ended.md)
+- [0975: `init` slipped between two calls of a large cluster](0975-init-slipped-between-two-calls.md)
 - [1842: A repair filled the last three nodes](1842-a-repair-filled-the-last-three-nodes.md)
 - [3000: A move gave one zone a majority](3000-a-move-gave-one-zone-a-majority.md)
 - [3001: A new node crowded its zone](3001-a-new-node-crowded-its-zone.md)
@@ -259,28 +259,28 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 
 ## Overload and narrow links
 
-- [495: Nodes kept a connection that carried nothing](495-stuck-connections-between-nodes.md)
-- [496: Large pushes that outlasted their grants turned each other away](496-grants-that-lapsed-on-the-way.md)
-- [497: With train tokens, a full link never drained](497-a-deadline-for-requests-with-tokens.md)
-- [498: The client hung up on a push that drained slowly through a proxy](498-a-push-that-drained-slowly.md)
-- [499: A push found no new leader if its connections to the followers carried nothing](499-stuck-connections-to-followers.md)
-- [500: After a rollback, a push hung if the leader that the client knew was gone](500-a-dead-leader-of-a-higher-term.md)
-- [501: A leader that workers reached neither directly nor through its followers stayed](501-a-leader-that-no-push-reached.md)
-- [502: One burst left a node with 3,000 workers behind](502-a-burst-of-three-thousand-workers.md)
-- [627: A follower with less room than its leader never caught up under load](627-a-follower-with-less-room.md)
-- [676: The kernel hung up on a push that kept a proxy full](676-a-proxy-that-stayed-full.md)
-- [677: A leader waited for a slow follower that had room enough](677-waiting-for-a-follower-with-room-enough.md)
-- [678: A copy over a narrow link drowned in its own repeats](678-a-copy-that-drowned-in-its-repeats.md)
-- [679: One burst of parts over 4 KiB can leave a small node behind for good](679-open-a-burst-of-larger-parts.md)
-- [730: A node that is both smaller and somewhat slow can hold workers under a fifth of their pace](730-a-smaller-and-slower-node.md)
-- [732: A follower can stay behind while the load fills its leader's room for entries](732-an-equal-follower-stays-behind.md)
-- [785: A follower stayed behind because its window was sized by the wrong entries](785-a-window-sized-by-the-wrong-entries.md)
-- [786: A leader waited for a small follower that was slow as well](786-waiting-for-a-follower-that-is-slow-too.md)
-- [787: One burst of parts over 4 KiB left a small node behind](787-a-burst-of-larger-parts.md)
-- [841: Slow syncs repeat the push that got no answer for 60 s](841-the-push-that-waited-a-minute.md)
-- [861: A burst of parts that needed no offers waited in the node's memory](861-a-burst-waited-in-the-nodes-memory.md)
-- [862: Open at first: a node that is both smaller and further away can stay behind under heavy load](862-open-a-smaller-node-further-away.md)
-- [952: Open at first: a cut-off worker's backlog crawls when room is short](952-open-large-offers-through-a-relay.md)
+- [0495: Nodes kept a connection that carried nothing](0495-stuck-connections-between-nodes.md)
+- [0496: Large pushes that outlasted their grants turned each other away](0496-grants-that-lapsed-on-the-way.md)
+- [0497: With train tokens, a full link never drained](0497-a-deadline-for-requests-with-tokens.md)
+- [0498: The client hung up on a push that drained slowly through a proxy](0498-a-push-that-drained-slowly.md)
+- [0499: A push found no new leader if its connections to the followers carried nothing](0499-stuck-connections-to-followers.md)
+- [0500: After a rollback, a push hung if the leader that the client knew was gone](0500-a-dead-leader-of-a-higher-term.md)
+- [0501: A leader that workers reached neither directly nor through its followers stayed](0501-a-leader-that-no-push-reached.md)
+- [0502: One burst left a node with 3,000 workers behind](0502-a-burst-of-three-thousand-workers.md)
+- [0627: A follower with less room than its leader never caught up under load](0627-a-follower-with-less-room.md)
+- [0676: The kernel hung up on a push that kept a proxy full](0676-a-proxy-that-stayed-full.md)
+- [0677: A leader waited for a slow follower that had room enough](0677-waiting-for-a-follower-with-room-enough.md)
+- [0678: A copy over a narrow link drowned in its own repeats](0678-a-copy-that-drowned-in-its-repeats.md)
+- [0679: One burst of parts over 4 KiB can leave a small node behind for good](0679-open-a-burst-of-larger-parts.md)
+- [0730: A node that is both smaller and somewhat slow can hold workers under a fifth of their pace](0730-a-smaller-and-slower-node.md)
+- [0732: A follower can stay behind while the load fills its leader's room for entries](0732-an-equal-follower-stays-behind.md)
+- [0785: A follower stayed behind because its window was sized by the wrong entries](0785-a-window-sized-by-the-wrong-entries.md)
+- [0786: A leader waited for a small follower that was slow as well](0786-waiting-for-a-follower-that-is-slow-too.md)
+- [0787: One burst of parts over 4 KiB left a small node behind](0787-a-burst-of-larger-parts.md)
+- [0841: Slow syncs repeat the push that got no answer for 60 s](0841-the-push-that-waited-a-minute.md)
+- [0861: A burst of parts that needed no offers waited in the node's memory](0861-a-burst-waited-in-the-nodes-memory.md)
+- [0862: Open at first: a node that is both smaller and further away can stay behind under heavy load](0862-open-a-smaller-node-further-away.md)
+- [0952: Open at first: a cut-off worker's backlog crawls when room is short](0952-open-large-offers-through-a-relay.md)
 - [1040: An offer shrank while it waited, so its worker got one push a turn](1040-an-offer-shrank-while-it-waited.md)
 - [1041: A small follower's distance passed for slowness](1041-distance-passed-for-slowness.md)
 - [1042: Open: under overload a push waits behind its worker's backlog](1042-open-a-push-waits-behind-its-workers-backlog.md)
@@ -297,28 +297,28 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 
 ## Memory
 
-- [161: Table definitions killed every node, and again at every start](161-tables-that-do-not-fit.md)
-- [162: A cluster got more tables than a restore accepts](162-more-tables-than-a-restore-takes.md)
-- [272: One new table stopped all pushes to a node that was over half full](272-counts-beside-the-rows.md)
-- [440: New rows were counted a tick after they had been made](440-new-rows-were-counted-too-late.md)
-- [441: A node that returned empty to a full cluster was never filled](441-an-empty-node-was-never-filled.md)
-- [442: A voter that was away returned past its memory limit](442-a-voter-returned-past-its-limit.md)
-- [443: A leader took parts that were too large for its follower](443-a-part-too-large-for-a-follower.md)
-- [444: Large entries on many shards took a node past its limit](444-large-entries-on-many-shards.md)
-- [445: Loads took a node of 64 MiB past its limit](445-loads-on-the-smallest-node.md)
-- [446: A checkpoint held three times the rows that its node might](446-a-checkpoint-of-tables-in-turn.md)
-- [447: Maps piled up before a full disk](447-maps-piled-up-before-a-full-disk.md)
-- [448: A small node counted huge pages that it did not have](448-huge-pages-that-were-not-there.md)
-- [449: A nearly full cluster did not repair itself on a node of the same size](449-a-nearly-full-cluster-stayed-unrepaired.md)
-- [635: A node that could not load its rows stopped all pushes, even once they were dropped](635-a-node-that-could-not-load.md)
-- [636: A retiring replica waited for room that it had](636-a-retiring-replica-was-never-measured.md)
-- [637: `status` advised waiting for a load that could not end](637-status-advised-to-wait-for-a-load.md)
-- [816: New rows were promised memory that the process had already taken](816-rows-were-promised-what-buffers-had-taken.md)
-- [818: What was tried against the memory limit and the disk](818-attacks-on-memory-and-disk.md)
-- [840: `memory-pressure` broke P12 on a machine that was short of CPU](840-memory-pressure-on-a-starved-machine.md)
-- [896: Large buffers that nobody summed took a small node past its limit](896-large-buffers-that-nobody-summed.md)
-- [907: A start read every shard's last entries at once, without a bound](907-a-bound-on-what-a-start-reads.md)
-- [967: Large messages that arrived slowly added up past the memory limit](967-slow-messages-added-up.md)
+- [0161: Table definitions killed every node, and again at every start](0161-tables-that-do-not-fit.md)
+- [0162: A cluster got more tables than a restore accepts](0162-more-tables-than-a-restore-takes.md)
+- [0272: One new table stopped all pushes to a node that was over half full](0272-counts-beside-the-rows.md)
+- [0440: New rows were counted a tick after they had been made](0440-new-rows-were-counted-too-late.md)
+- [0441: A node that returned empty to a full cluster was never filled](0441-an-empty-node-was-never-filled.md)
+- [0442: A voter that was away returned past its memory limit](0442-a-voter-returned-past-its-limit.md)
+- [0443: A leader took parts that were too large for its follower](0443-a-part-too-large-for-a-follower.md)
+- [0444: Large entries on many shards took a node past its limit](0444-large-entries-on-many-shards.md)
+- [0445: Loads took a node of 64 MiB past its limit](0445-loads-on-the-smallest-node.md)
+- [0446: A checkpoint held three times the rows that its node might](0446-a-checkpoint-of-tables-in-turn.md)
+- [0447: Maps piled up before a full disk](0447-maps-piled-up-before-a-full-disk.md)
+- [0448: A small node counted huge pages that it did not have](0448-huge-pages-that-were-not-there.md)
+- [0449: A nearly full cluster did not repair itself on a node of the same size](0449-a-nearly-full-cluster-stayed-unrepaired.md)
+- [0635: A node that could not load its rows stopped all pushes, even once they were dropped](0635-a-node-that-could-not-load.md)
+- [0636: A retiring replica waited for room that it had](0636-a-retiring-replica-was-never-measured.md)
+- [0637: `status` advised waiting for a load that could not end](0637-status-advised-to-wait-for-a-load.md)
+- [0816: New rows were promised memory that the process had already taken](0816-rows-were-promised-what-buffers-had-taken.md)
+- [0818: What was tried against the memory limit and the disk](0818-attacks-on-memory-and-disk.md)
+- [0840: `memory-pressure` broke P12 on a machine that was short of CPU](0840-memory-pressure-on-a-starved-machine.md)
+- [0896: Large buffers that nobody summed took a small node past its limit](0896-large-buffers-that-nobody-summed.md)
+- [0907: A start read every shard's last entries at once, without a bound](0907-a-bound-on-what-a-start-reads.md)
+- [0967: Large messages that arrived slowly added up past the memory limit](0967-slow-messages-added-up.md)
 - [1043: Large deletions take a full node of 64 MiB past its limit](1043-large-deletions-on-a-full-small-node.md)
 - [1044: A copy without room needs no flag of its own](1044-a-copy-without-room-is-reported.md)
 - [1170: Large deletions took a full node past its limit in four ways](1170-large-deletions-on-a-full-node.md)
@@ -343,16 +343,16 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 
 ## Expiry
 
-- [150: A row expired while its push waited for full disks](150-expiry-while-disks-are-full.md)
-- [151: A push that was refused as too large let its rows expire](151-expiry-and-pushes-that-are-too-large.md)
-- [290: A new leader let rows expire whose pushes were waiting](290-a-new-leader-and-pushes-that-wait.md)
-- [291: A push of more IDs than a node can hold kept most of its rows for only 12 s](291-a-push-whose-ids-were-not-read.md)
-- [352: A leader forgot the pushes that it declined before it counted its first second](352-pushes-declined-before-the-first-second.md)
-- [523: Made-up offers stopped expiry](523-made-up-offers.md)
-- [693: Open: a train token can stop a shard's expiry](693-open-offers-that-stop-expiry.md)
-- [771: Rows expired while a push waited that the leader had not noted](771-pushes-declined-before-their-table.md)
-- [773: Open: no protocol tells an idle offer from a push that waits](773-open-no-protocol-tells-offers-apart.md)
-- [870: A job of over 4,096 workers could stop expiry](870-a-large-job-stopped-expiry.md)
+- [0150: A row expired while its push waited for full disks](0150-expiry-while-disks-are-full.md)
+- [0151: A push that was refused as too large let its rows expire](0151-expiry-and-pushes-that-are-too-large.md)
+- [0290: A new leader let rows expire whose pushes were waiting](0290-a-new-leader-and-pushes-that-wait.md)
+- [0291: A push of more IDs than a node can hold kept most of its rows for only 12 s](0291-a-push-whose-ids-were-not-read.md)
+- [0352: A leader forgot the pushes that it declined before it counted its first second](0352-pushes-declined-before-the-first-second.md)
+- [0523: Made-up offers stopped expiry](0523-made-up-offers.md)
+- [0693: Open: a train token can stop a shard's expiry](0693-open-offers-that-stop-expiry.md)
+- [0771: Rows expired while a push waited that the leader had not noted](0771-pushes-declined-before-their-table.md)
+- [0773: Open: no protocol tells an idle offer from a push that waits](0773-open-no-protocol-tells-offers-apart.md)
+- [0870: A job of over 4,096 workers could stop expiry](0870-a-large-job-stopped-expiry.md)
 - [2520: Another client's push ended a waiting client's hold on expiry](2520-another-push-ended-the-hold-on-expiry.md)
 - [3032: Overload expired the rows of workers that were pushing to them](3032-overload-expired-rows.md)
 - [3033: A team's refused push kept no rows, and anybody else's kept all](3033-a-teams-refused-push-kept-no-rows.md)
@@ -366,27 +366,27 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 
 ## Hostile input, tokens and secrets
 
-- [186: A train token could push as another's writer](186-pushing-as-anothers-writer.md)
-- [187: A file of zeros let anybody in](187-a-file-of-zeros.md)
-- [188: One restart made all nodes take a bad certificate](188-a-bad-certificate-by-the-back-door.md)
-- [515: Chosen IDs made a shard impossible to rebuild](515-crowded-ids.md)
-- [516: Like hashes filled the index with empty segments](516-empty-segments.md)
-- [517: Tiny sections swelled twentyfold](517-tiny-sections.md)
-- [518: A log took a node past its memory when it started](518-a-log-too-large-to-start.md)
-- [519: A read token stopped training](519-a-reader-stopped-training.md)
-- [520: Idle connections kept the room of a burst](520-idle-connections.md)
-- [521: A read token forged lines of the audit log](521-forged-audit-lines.md)
-- [522: A TLS file that hung kept a withdrawn secret valid](522-a-hanging-tls-file.md)
-- [690: The bound on like hashes was too high for small nodes and too low for large ones](690-crowds-by-the-node.md)
-- [691: A read token stopped training from many connections](691-readers-on-many-connections.md)
-- [692: `status` with a read token called a sound node down](692-status-beside-other-readers.md)
-- [731: Open at first: slow pushes of workers with tokens keep the others' pulls waiting](731-slow-pushes-keep-pulls-waiting.md)
-- [733: A malformed map had a leader propose its tables without end](733-a-map-that-forgot-its-own-claim.md)
-- [770: Slow pushes of workers with tokens kept the others waiting](770-slow-requests-give-way.md)
-- [772: A page with a crowd was counted as 1 MiB](772-pages-with-crowds.md)
-- [868: A read token stopped training with pulls of real rows](868-readers-ahead-at-the-rows.md)
-- [869: Open at first: a read token's huge pulls slow training](869-open-huge-pulls-of-readers.md)
-- [959: Readers' large pulls shut out other readers' small ones](959-large-readers-shut-out-small-ones.md)
+- [0186: A train token could push as another's writer](0186-pushing-as-anothers-writer.md)
+- [0187: A file of zeros let anybody in](0187-a-file-of-zeros.md)
+- [0188: One restart made all nodes take a bad certificate](0188-a-bad-certificate-by-the-back-door.md)
+- [0515: Chosen IDs made a shard impossible to rebuild](0515-crowded-ids.md)
+- [0516: Like hashes filled the index with empty segments](0516-empty-segments.md)
+- [0517: Tiny sections swelled twentyfold](0517-tiny-sections.md)
+- [0518: A log took a node past its memory when it started](0518-a-log-too-large-to-start.md)
+- [0519: A read token stopped training](0519-a-reader-stopped-training.md)
+- [0520: Idle connections kept the room of a burst](0520-idle-connections.md)
+- [0521: A read token forged lines of the audit log](0521-forged-audit-lines.md)
+- [0522: A TLS file that hung kept a withdrawn secret valid](0522-a-hanging-tls-file.md)
+- [0690: The bound on like hashes was too high for small nodes and too low for large ones](0690-crowds-by-the-node.md)
+- [0691: A read token stopped training from many connections](0691-readers-on-many-connections.md)
+- [0692: `status` with a read token called a sound node down](0692-status-beside-other-readers.md)
+- [0731: Open at first: slow pushes of workers with tokens keep the others' pulls waiting](0731-slow-pushes-keep-pulls-waiting.md)
+- [0733: A malformed map had a leader propose its tables without end](0733-a-map-that-forgot-its-own-claim.md)
+- [0770: Slow pushes of workers with tokens kept the others waiting](0770-slow-requests-give-way.md)
+- [0772: A page with a crowd was counted as 1 MiB](0772-pages-with-crowds.md)
+- [0868: A read token stopped training with pulls of real rows](0868-readers-ahead-at-the-rows.md)
+- [0869: Open at first: a read token's huge pulls slow training](0869-open-huge-pulls-of-readers.md)
+- [0959: Readers' large pulls shut out other readers' small ones](0959-large-readers-shut-out-small-ones.md)
 - [1058: A read token's huge pulls slowed training](1058-huge-pulls-are-spaced-out.md)
 - [3220: Another local user took over a handshake, or collected the owner's pushes](3220-a-relayed-handshake.md)
 - [3420: An alteration made a crowd that no message could carry](3420-an-alteration-made-a-crowd.md)
@@ -407,24 +407,24 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 
 ## The client and writers
 
-- [180: A flush hid another thread's failed push](180-a-flush-hid-another-threads-failure.md)
-- [181: Ctrl-C at the end of `close` swallowed its report](181-ctrl-c-in-close.md)
-- [182: A `multiprocessing` worker lost its last pushes](182-a-workers-last-pushes.md)
-- [183: A push that timed out in the background was dropped](183-a-push-in-the-background-was-dropped.md)
-- [184: A push just after its `client.batch` block had no number](184-a-push-just-after-its-block.md)
-- [185: Threads shared one batch number](185-threads-shared-one-batch-number.md)
-- [215: A client that was closed during the interpreter's last steps raised `ImportError`](215-closing-while-modules-are-torn-down.md)
-- [260: Tasks of one thread shared a batch number](260-tasks-shared-one-batch-number.md)
-- [262: A worker of a daemon thread seemed to be ending](262-a-worker-that-seemed-to-be-ending.md)
-- [322: A suspended generator renumbered the block that had started it](322-a-generator-renumbered-a-block.md)
-- [323: Four cases that stay open](323-four-cases-that-stay-open.md)
-- [341: A generator renumbered a block through a function](341-a-block-entered-by-a-function.md)
-- [421: Without the catalog, a table did not open with a part of its definition](421-a-part-of-a-definition-without-the-catalog.md)
-- [584: A session was ended before its first push, in place of another](584-the-wrong-session-ended.md)
-- [616: A forked child with the number of an ancestor hung](616-a-child-with-an-ancestors-number.md)
-- [617: Three calls outlasted their timeout](617-three-calls-outlasted-their-timeout.md)
-- [618: `resume` waited for all shards before it told a fenced client so](618-resume-did-not-say-fenced.md)
-- [626: A block in a suspended generator numbered pushes that had none](626-a-block-that-was-left-behind.md)
+- [0180: A flush hid another thread's failed push](0180-a-flush-hid-another-threads-failure.md)
+- [0181: Ctrl-C at the end of `close` swallowed its report](0181-ctrl-c-in-close.md)
+- [0182: A `multiprocessing` worker lost its last pushes](0182-a-workers-last-pushes.md)
+- [0183: A push that timed out in the background was dropped](0183-a-push-in-the-background-was-dropped.md)
+- [0184: A push just after its `client.batch` block had no number](0184-a-push-just-after-its-block.md)
+- [0185: Threads shared one batch number](0185-threads-shared-one-batch-number.md)
+- [0215: A client that was closed during the interpreter's last steps raised `ImportError`](0215-closing-while-modules-are-torn-down.md)
+- [0260: Tasks of one thread shared a batch number](0260-tasks-shared-one-batch-number.md)
+- [0262: A worker of a daemon thread seemed to be ending](0262-a-worker-that-seemed-to-be-ending.md)
+- [0322: A suspended generator renumbered the block that had started it](0322-a-generator-renumbered-a-block.md)
+- [0323: Four cases that stay open](0323-four-cases-that-stay-open.md)
+- [0341: A generator renumbered a block through a function](0341-a-block-entered-by-a-function.md)
+- [0421: Without the catalog, a table did not open with a part of its definition](0421-a-part-of-a-definition-without-the-catalog.md)
+- [0584: A session was ended before its first push, in place of another](0584-the-wrong-session-ended.md)
+- [0616: A forked child with the number of an ancestor hung](0616-a-child-with-an-ancestors-number.md)
+- [0617: Three calls outlasted their timeout](0617-three-calls-outlasted-their-timeout.md)
+- [0618: `resume` waited for all shards before it told a fenced client so](0618-resume-did-not-say-fenced.md)
+- [0626: A block in a suspended generator numbered pushes that had none](0626-a-block-that-was-left-behind.md)
 - [1155: After a restore and a resume, `flush` reported a batch that had been pushed again](1155-a-resume-after-a-restore-left-a-failure.md)
 - [2032: A gateway served a swapped table](2032-a-gateway-served-a-swapped-table.md)
 - [3550: After a restore, a repeated batch passed the undone ones](3550-a-repeated-batch-passed-undone-ones.md)
@@ -483,66 +483,66 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 
 ## PyTorch
 
-- [211: A complete PyTorch checkpoint did not survive a power cut](211-the-seal-was-not-synced.md)
-- [213: Checkpoints of wrapped models could not be loaded](213-checkpoints-of-wrapped-models.md)
-- [214: `embedps.torch.load` erased the pushes of other jobs](214-load-took-back-other-jobs-tables.md)
-- [261: A backward pass was taken for another thread's](261-a-pass-of-the-wrong-thread.md)
-- [263: A prefetch that could not deliver blocked its batch](263-a-prefetch-that-cannot-deliver.md)
-- [271: A rank without modules brought other jobs' tables into a checkpoint](271-a-rank-without-modules.md)
-- [321: `load` of a checkpoint of 0.2.0 erased other jobs' pushes](321-an-old-checkpoint-and-other-jobs.md)
-- [395: With `attach`, a wrapped or second optimizer pushed nothing](395-wrapped-and-second-optimizers.md)
-- [396: Gradients were pushed with a `GradScaler`'s scale on them](396-scaled-gradients-were-pushed.md)
-- [397: Any change to the stand-in's gradient was taken for a factor of the rows](397-any-change-was-a-factor.md)
-- [398: Clipping by the 2-norm was wrong for shared tables and for several workers](398-the-norm-of-shared-rows.md)
-- [399: Gradients that `zero_grad()` had cleared were pushed, or ended the job](399-cleared-gradients-were-pushed.md)
-- [400: In a model in `.half()`, rows were pushed with their loss scale still on](400-a-loss-scale-in-half.md)
-- [401: A `step()` that raised had thrown the rows' gradients away](401-a-step-that-raised.md)
-- [402: `accumulate(model, scaler)` dropped every step if only the rows overflowed](402-accumulate-dropped-every-step.md)
-- [403: Without `attach` you were not always told that the rows are not clipped](403-clipping-without-attach.md)
-- [404: A lookup in a reentrant activation checkpoint pushed by itself](404-a-reentrant-checkpoint-pushed.md)
-- [405: A restarted writer was stuck if its `GradScaler` skipped the batch that it died in](405-a-skipped-batch-stopped-a-writer.md)
-- [406: `backward()` failed with an optimizer in backward, or with compiled autograd](406-other-hooks-of-backward.md)
-- [415: A schedule trusted its own memory of the table's rate](415-a-schedule-trusted-its-memory.md)
-- [416: A scheduler undid a `set_lr`](416-a-scheduler-undid-set-lr.md)
-- [417: With a scheduler, training stopped when only the catalog was down](417-a-scheduler-needed-the-catalog.md)
-- [418: A schedule was followed only roughly, and by other workers late](418-a-schedule-was-followed-roughly.md)
-- [419: An optimizer made with a rate of 0 left the rows at their full rate](419-a-first-rate-of-zero.md)
-- [420: The schedule in a checkpoint of 0.2.0 would have counted twice](420-a-schedule-in-an-old-checkpoint.md)
-- [550: A step that went on to another pushed before it had clipped](550-a-step-that-was-not-innermost.md)
-- [551: A hook that clips before the step came after the push](551-a-hook-that-clips-before-the-step.md)
-- [552: Clipping by `register_hook` on every parameter left the rows unclipped](552-a-hook-on-the-stand-in.md)
-- [553: A norm for the log let a wrong scaling through](553-a-norm-hid-a-wrong-read.md)
-- [554: An optimizer that replaced an attached one was not attached](554-a-replaced-optimizer.md)
-- [555: Watching every `GradScaler` broke code that had nothing to do with it](555-scalers-of-other-code.md)
-- [556: A loop with `accumulate` was not told that the rows ignore its scheduler](556-accumulate-and-a-changed-rate.md)
-- [557: The schedule in an old checkpoint still counted twice, or a user's rate was undone](557-an-old-checkpoint-saved-again.md)
-- [558: An optimizer that was made with another rate, and then loaded, moved the rows 100 times too far](558-resuming-with-another-rate.md)
-- [559: Open: without `attach`, the rows are pushed before they can be clipped](559-open-rows-pushed-before-clipping.md)
-- [560: Open at first: a rate that a schedule of 0.2.0 left in a table stays there](560-open-a-rate-that-an-old-schedule-left.md)
-- [610: `embedps.torch.load` ran code from the folder](610-load-ran-code.md)
-- [611: `load` gave a model of two steps without a word](611-a-model-of-two-steps.md)
-- [612: A PyTorch save that had failed could not be repeated under its name](612-a-failed-save-kept-its-name.md)
-- [613: If one rank's dense half failed to load, the others waited](613-ranks-waited-for-a-failed-load.md)
-- [614: `prefetch` served old rows without end, and overwritten batches](614-prefetched-rows-without-end.md)
-- [615: `EmbeddingBagCollection` ignored `inverse_indices`](615-inverse-indices.md)
-- [660: A checkpoint could change the classes of the process that loaded it](660-a-checkpoint-changed-classes.md)
-- [661: A checkpoint no longer loaded if its schedule called NumPy](661-a-rate-from-numpy.md)
-- [662: A save removed the dense half of a snapshot that was then finished](662-a-finished-save-lost-its-dense-half.md)
-- [663: Clearing a failed save away hid the one that had repeated it](663-a-cleared-attempt-hid-the-next.md)
-- [664: `prefetch` refused a batch that came twice, and missed a NumPy buffer](664-what-prefetch-took-for-overwriting.md)
-- [666: A hook that clipped through `.data` left the rows unclipped](666-a-hook-that-clips-through-data.md)
-- [755: A rate that a schedule of 0.2.0 had left in a table counted twice](755-a-rate-that-0-2-0-has-changed.md)
-- [756: An optimizer's state did not tell the rate that it was made with](756-the-full-rate-in-the-state.md)
-- [757: A copy of an attached optimizer was not attached](757-a-copy-was-not-attached.md)
-- [758: Hooks still clipped the stand-in's gradient unseen](758-hooks-that-wrote-unseen.md)
-- [759: `prefetch` missed writes to a window, and to a batch of the user's own class](759-windows-and-attributes.md)
-- [876: A worker that had not heard of a rate of 0.2.0 put its factor on top](876-a-shard-refuses-a-factor-on-an-old-rate.md)
-- [877: A rate that nobody had changed passed for one of 0.2.0 after an import](877-an-imported-rate-passed-for-an-old-one.md)
-- [878: A copy of an optimizer took an old state's lowered rate for the full one](878-an-old-state-loaded-into-a-copy.md)
-- [879: A hook that dropped the gradient was passed over](879-a-hook-that-dropped-the-gradient.md)
-- [880: Open at first: a hook that clips through raw memory is not noticed](880-open-a-hook-that-writes-to-raw-memory.md)
-- [881: A rate of -0 from 0.2.0 passed for the user's](881-a-rate-of-minus-zero.md)
-- [958: `prefetch` missed tensors in slots, and in attributes that are containers](958-slots-and-containers-of-a-batch.md)
+- [0211: A complete PyTorch checkpoint did not survive a power cut](0211-the-seal-was-not-synced.md)
+- [0213: Checkpoints of wrapped models could not be loaded](0213-checkpoints-of-wrapped-models.md)
+- [0214: `embedps.torch.load` erased the pushes of other jobs](0214-load-took-back-other-jobs-tables.md)
+- [0261: A backward pass was taken for another thread's](0261-a-pass-of-the-wrong-thread.md)
+- [0263: A prefetch that could not deliver blocked its batch](0263-a-prefetch-that-cannot-deliver.md)
+- [0271: A rank without modules brought other jobs' tables into a checkpoint](0271-a-rank-without-modules.md)
+- [0321: `load` of a checkpoint of 0.2.0 erased other jobs' pushes](0321-an-old-checkpoint-and-other-jobs.md)
+- [0395: With `attach`, a wrapped or second optimizer pushed nothing](0395-wrapped-and-second-optimizers.md)
+- [0396: Gradients were pushed with a `GradScaler`'s scale on them](0396-scaled-gradients-were-pushed.md)
+- [0397: Any change to the stand-in's gradient was taken for a factor of the rows](0397-any-change-was-a-factor.md)
+- [0398: Clipping by the 2-norm was wrong for shared tables and for several workers](0398-the-norm-of-shared-rows.md)
+- [0399: Gradients that `zero_grad()` had cleared were pushed, or ended the job](0399-cleared-gradients-were-pushed.md)
+- [0400: In a model in `.half()`, rows were pushed with their loss scale still on](0400-a-loss-scale-in-half.md)
+- [0401: A `step()` that raised had thrown the rows' gradients away](0401-a-step-that-raised.md)
+- [0402: `accumulate(model, scaler)` dropped every step if only the rows overflowed](0402-accumulate-dropped-every-step.md)
+- [0403: Without `attach` you were not always told that the rows are not clipped](0403-clipping-without-attach.md)
+- [0404: A lookup in a reentrant activation checkpoint pushed by itself](0404-a-reentrant-checkpoint-pushed.md)
+- [0405: A restarted writer was stuck if its `GradScaler` skipped the batch that it died in](0405-a-skipped-batch-stopped-a-writer.md)
+- [0406: `backward()` failed with an optimizer in backward, or with compiled autograd](0406-other-hooks-of-backward.md)
+- [0415: A schedule trusted its own memory of the table's rate](0415-a-schedule-trusted-its-memory.md)
+- [0416: A scheduler undid a `set_lr`](0416-a-scheduler-undid-set-lr.md)
+- [0417: With a scheduler, training stopped when only the catalog was down](0417-a-scheduler-needed-the-catalog.md)
+- [0418: A schedule was followed only roughly, and by other workers late](0418-a-schedule-was-followed-roughly.md)
+- [0419: An optimizer made with a rate of 0 left the rows at their full rate](0419-a-first-rate-of-zero.md)
+- [0420: The schedule in a checkpoint of 0.2.0 would have counted twice](0420-a-schedule-in-an-old-checkpoint.md)
+- [0550: A step that went on to another pushed before it had clipped](0550-a-step-that-was-not-innermost.md)
+- [0551: A hook that clips before the step came after the push](0551-a-hook-that-clips-before-the-step.md)
+- [0552: Clipping by `register_hook` on every parameter left the rows unclipped](0552-a-hook-on-the-stand-in.md)
+- [0553: A norm for the log let a wrong scaling through](0553-a-norm-hid-a-wrong-read.md)
+- [0554: An optimizer that replaced an attached one was not attached](0554-a-replaced-optimizer.md)
+- [0555: Watching every `GradScaler` broke code that had nothing to do with it](0555-scalers-of-other-code.md)
+- [0556: A loop with `accumulate` was not told that the rows ignore its scheduler](0556-accumulate-and-a-changed-rate.md)
+- [0557: The schedule in an old checkpoint still counted twice, or a user's rate was undone](0557-an-old-checkpoint-saved-again.md)
+- [0558: An optimizer that was made with another rate, and then loaded, moved the rows 100 times too far](0558-resuming-with-another-rate.md)
+- [0559: Open: without `attach`, the rows are pushed before they can be clipped](0559-open-rows-pushed-before-clipping.md)
+- [0560: Open at first: a rate that a schedule of 0.2.0 left in a table stays there](0560-open-a-rate-that-an-old-schedule-left.md)
+- [0610: `embedps.torch.load` ran code from the folder](0610-load-ran-code.md)
+- [0611: `load` gave a model of two steps without a word](0611-a-model-of-two-steps.md)
+- [0612: A PyTorch save that had failed could not be repeated under its name](0612-a-failed-save-kept-its-name.md)
+- [0613: If one rank's dense half failed to load, the others waited](0613-ranks-waited-for-a-failed-load.md)
+- [0614: `prefetch` served old rows without end, and overwritten batches](0614-prefetched-rows-without-end.md)
+- [0615: `EmbeddingBagCollection` ignored `inverse_indices`](0615-inverse-indices.md)
+- [0660: A checkpoint could change the classes of the process that loaded it](0660-a-checkpoint-changed-classes.md)
+- [0661: A checkpoint no longer loaded if its schedule called NumPy](0661-a-rate-from-numpy.md)
+- [0662: A save removed the dense half of a snapshot that was then finished](0662-a-finished-save-lost-its-dense-half.md)
+- [0663: Clearing a failed save away hid the one that had repeated it](0663-a-cleared-attempt-hid-the-next.md)
+- [0664: `prefetch` refused a batch that came twice, and missed a NumPy buffer](0664-what-prefetch-took-for-overwriting.md)
+- [0666: A hook that clipped through `.data` left the rows unclipped](0666-a-hook-that-clips-through-data.md)
+- [0755: A rate that a schedule of 0.2.0 had left in a table counted twice](0755-a-rate-that-0-2-0-has-changed.md)
+- [0756: An optimizer's state did not tell the rate that it was made with](0756-the-full-rate-in-the-state.md)
+- [0757: A copy of an attached optimizer was not attached](0757-a-copy-was-not-attached.md)
+- [0758: Hooks still clipped the stand-in's gradient unseen](0758-hooks-that-wrote-unseen.md)
+- [0759: `prefetch` missed writes to a window, and to a batch of the user's own class](0759-windows-and-attributes.md)
+- [0876: A worker that had not heard of a rate of 0.2.0 put its factor on top](0876-a-shard-refuses-a-factor-on-an-old-rate.md)
+- [0877: A rate that nobody had changed passed for one of 0.2.0 after an import](0877-an-imported-rate-passed-for-an-old-one.md)
+- [0878: A copy of an optimizer took an old state's lowered rate for the full one](0878-an-old-state-loaded-into-a-copy.md)
+- [0879: A hook that dropped the gradient was passed over](0879-a-hook-that-dropped-the-gradient.md)
+- [0880: Open at first: a hook that clips through raw memory is not noticed](0880-open-a-hook-that-writes-to-raw-memory.md)
+- [0881: A rate of -0 from 0.2.0 passed for the user's](0881-a-rate-of-minus-zero.md)
+- [0958: `prefetch` missed tensors in slots, and in attributes that are containers](0958-slots-and-containers-of-a-batch.md)
 - [1057: A hook that clipped through raw memory left the rows unclipped](1057-a-hook-that-took-raw-memory.md)
 - [1100: A module's gradients were lost when two devices began a pass at once](1100-two-devices-two-passes.md)
 - [1101: A push from before a restore landed in the restored table](1101-an-unsent-push-crossed-a-restore.md)
@@ -614,32 +614,32 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 
 ## Snapshots, restores and imports
 
-- [195: Parts that all succeeded, and could not be restored](195-parts-that-never-restore.md)
-- [196: A late run with another number of parts spoiled a finished folder](196-a-late-run-with-other-parts.md)
-- [197: Parts of two steps passed for one snapshot](197-parts-of-two-steps.md)
-- [198: One dead writer made every snapshot useless for a new cluster](198-unknown-positions.md)
-- [199: `import` reported success after a `recover` had lost its rows](199-an-import-through-a-recover.md)
-- [200: A restore reported success with the old tables in place](200-a-restore-that-the-catalog-lost.md)
-- [201: `resume` answered 0 for a table that was dropped and restored](201-resume-of-a-dropped-table.md)
-- [202: The folder of a snapshot that was killed while it renamed its files](202-overtaking-a-failed-snapshot.md)
-- [203: Writers that had room did not fit a cluster of the same size](203-names-before-positions.md)
-- [240: The room for writers refused a restore](240-the-writers-room-refused-a-restore.md)
-- [241: One of several parts, killed while it renamed its files, kept the folder for good](241-a-killed-part-kept-its-folder.md)
-- [242: A second attempt with the same metadata finished the first](242-a-second-attempt-with-the-same-metadata.md)
-- [243: A snapshot in an `atexit` handler was not waited for](243-a-snapshot-on-the-way-out.md)
-- [535: A snapshot of many tables took memory for good](535-a-cut-of-many-tables.md)
-- [536: A snapshot had pushes refused](536-a-snapshot-had-pushes-refused.md)
-- [537: A restore filled nodes, and was refused where it fitted](537-a-restore-rested-on-an-estimate.md)
-- [538: A restore that failed left its writers' names behind](538-a-failed-restore-left-its-writers.md)
-- [539: The writers of earlier restores piled up until one was refused](539-the-writers-of-earlier-restores.md)
-- [540: A part that died after its claim kept the folder](540-a-dead-parts-claim.md)
-- [541: Parts of two steps with the same metadata cannot be told from one snapshot](541-two-steps-with-the-same-metadata.md)
-- [625: A snapshot to S3 failed on a link of 100 Mbit/s](625-a-narrow-link-to-s3.md)
-- [667: A restore from S3 failed on a link that the snapshot had got over](667-a-narrow-link-from-s3.md)
-- [675: Snapshots and exports never ended over a narrow link](675-a-page-that-outlasted-its-deadline.md)
-- [700: A second attempt finished a part of the first, which had died](700-a-second-attempt-finished-a-dead-part.md)
-- [701: A restore that could not be dropped held up push after push](701-a-restore-that-could-not-be-dropped.md)
-- [815: Writers that found no room refused a restore](815-writers-without-room-refused-a-restore.md)
+- [0195: Parts that all succeeded, and could not be restored](0195-parts-that-never-restore.md)
+- [0196: A late run with another number of parts spoiled a finished folder](0196-a-late-run-with-other-parts.md)
+- [0197: Parts of two steps passed for one snapshot](0197-parts-of-two-steps.md)
+- [0198: One dead writer made every snapshot useless for a new cluster](0198-unknown-positions.md)
+- [0199: `import` reported success after a `recover` had lost its rows](0199-an-import-through-a-recover.md)
+- [0200: A restore reported success with the old tables in place](0200-a-restore-that-the-catalog-lost.md)
+- [0201: `resume` answered 0 for a table that was dropped and restored](0201-resume-of-a-dropped-table.md)
+- [0202: The folder of a snapshot that was killed while it renamed its files](0202-overtaking-a-failed-snapshot.md)
+- [0203: Writers that had room did not fit a cluster of the same size](0203-names-before-positions.md)
+- [0240: The room for writers refused a restore](0240-the-writers-room-refused-a-restore.md)
+- [0241: One of several parts, killed while it renamed its files, kept the folder for good](0241-a-killed-part-kept-its-folder.md)
+- [0242: A second attempt with the same metadata finished the first](0242-a-second-attempt-with-the-same-metadata.md)
+- [0243: A snapshot in an `atexit` handler was not waited for](0243-a-snapshot-on-the-way-out.md)
+- [0535: A snapshot of many tables took memory for good](0535-a-cut-of-many-tables.md)
+- [0536: A snapshot had pushes refused](0536-a-snapshot-had-pushes-refused.md)
+- [0537: A restore filled nodes, and was refused where it fitted](0537-a-restore-rested-on-an-estimate.md)
+- [0538: A restore that failed left its writers' names behind](0538-a-failed-restore-left-its-writers.md)
+- [0539: The writers of earlier restores piled up until one was refused](0539-the-writers-of-earlier-restores.md)
+- [0540: A part that died after its claim kept the folder](0540-a-dead-parts-claim.md)
+- [0541: Parts of two steps with the same metadata cannot be told from one snapshot](0541-two-steps-with-the-same-metadata.md)
+- [0625: A snapshot to S3 failed on a link of 100 Mbit/s](0625-a-narrow-link-to-s3.md)
+- [0667: A restore from S3 failed on a link that the snapshot had got over](0667-a-narrow-link-from-s3.md)
+- [0675: Snapshots and exports never ended over a narrow link](0675-a-page-that-outlasted-its-deadline.md)
+- [0700: A second attempt finished a part of the first, which had died](0700-a-second-attempt-finished-a-dead-part.md)
+- [0701: A restore that could not be dropped held up push after push](0701-a-restore-that-could-not-be-dropped.md)
+- [0815: Writers that found no room refused a restore](0815-writers-without-room-refused-a-restore.md)
 - [2491: What a restore and a schedule could delete](2491-what-a-restore-and-a-schedule-could-delete.md)
 - [3100: A backup to S3 succeeded and lacked a file](3100-a-copy-that-s3-had-not-made.md)
 - [3101: An export that was run again succeeded with the failed run's rows](3101-an-export-with-the-failed-runs-rows.md)
@@ -674,23 +674,23 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 
 ## Following
 
-- [210: A follower with swapped addresses deleted trained rows](210-swapped-follower.md)
-- [320: A ring of three followers wrote to the training cluster](320-a-ring-of-followers.md)
-- [460: A float16 copy rounded a float32 source without being told to](460-a-copy-rounded-unasked.md)
-- [461: The lag did not count what the destination had lost](461-the-lag-forgot-a-loss.md)
-- [462: A copy that was once full never followed again](462-a-full-copy-never-followed-again.md)
-- [463: One changed table stopped all the others when the follower restarted](463-one-table-stopped-a-restart.md)
-- [464: A follower hung when its destination was made anew](464-a-follower-outlived-its-cluster.md)
-- [465: A follower on a slow link never got a row](465-a-follower-on-a-slow-link.md)
-- [466: A follower of many tables used up its own connections](466-a-follower-used-up-its-connections.md)
-- [467: A follower's memory grew with the number of tables](467-a-followers-memory-grew.md)
-- [468: Followers of two sources fenced each other](468-followers-of-two-sources.md)
-- [469: `changes` failed or outlasted its timeout while one node was silent](469-changes-and-a-silent-node.md)
-- [470: `changes` and `snapshot` needed a connection to every leader](470-changes-and-snapshots-needed-the-leader.md)
-- [650: Rows that were deleted for room stayed away, though the source had them](650-deletions-for-room-outlived-their-reason.md)
-- [651: `changes` never got a row over a slow link](651-changes-on-a-slow-link.md)
-- [652: `changes` of 512 healthy shards ran out of time on a busy machine](652-changes-of-many-shards-on-a-busy-machine.md)
-- [710: The pages of `changes` stayed tiny after an outage](710-pages-stayed-tiny-after-an-outage.md)
+- [0210: A follower with swapped addresses deleted trained rows](0210-swapped-follower.md)
+- [0320: A ring of three followers wrote to the training cluster](0320-a-ring-of-followers.md)
+- [0460: A float16 copy rounded a float32 source without being told to](0460-a-copy-rounded-unasked.md)
+- [0461: The lag did not count what the destination had lost](0461-the-lag-forgot-a-loss.md)
+- [0462: A copy that was once full never followed again](0462-a-full-copy-never-followed-again.md)
+- [0463: One changed table stopped all the others when the follower restarted](0463-one-table-stopped-a-restart.md)
+- [0464: A follower hung when its destination was made anew](0464-a-follower-outlived-its-cluster.md)
+- [0465: A follower on a slow link never got a row](0465-a-follower-on-a-slow-link.md)
+- [0466: A follower of many tables used up its own connections](0466-a-follower-used-up-its-connections.md)
+- [0467: A follower's memory grew with the number of tables](0467-a-followers-memory-grew.md)
+- [0468: Followers of two sources fenced each other](0468-followers-of-two-sources.md)
+- [0469: `changes` failed or outlasted its timeout while one node was silent](0469-changes-and-a-silent-node.md)
+- [0470: `changes` and `snapshot` needed a connection to every leader](0470-changes-and-snapshots-needed-the-leader.md)
+- [0650: Rows that were deleted for room stayed away, though the source had them](0650-deletions-for-room-outlived-their-reason.md)
+- [0651: `changes` never got a row over a slow link](0651-changes-on-a-slow-link.md)
+- [0652: `changes` of 512 healthy shards ran out of time on a busy machine](0652-changes-of-many-shards-on-a-busy-machine.md)
+- [0710: The pages of `changes` stayed tiny after an outage](0710-pages-stayed-tiny-after-an-outage.md)
 - [3330: A follower wiped a copy that had been made trainable](3330-a-follower-wiped-a-trained-copy.md)
 - [3331: A copy that had evicted rows showed no lag](3331-an-altered-copy-showed-no-lag.md)
 - [3332: A copy went on rounding after its source had stopped](3332-a-copy-went-on-rounding.md)
@@ -701,17 +701,17 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 
 ## Ray, containers and alerts
 
-- [212: On Ray, a driver that just ended lost every row in memory](212-a-driver-that-just-ends.md)
-- [270: On Ray, the cluster was stopped before the driver's last pushes were saved](270-the-last-pushes-of-a-driver.md)
-- [600: On Ray, new addresses gave an empty cluster beside the data](600-ray-formed-a-cluster-beside-the-data.md)
-- [601: On Ray, machines that returned with their data got no node](601-ray-machines-that-return.md)
-- [602: On Ray, tasks took the CPUs of a node whose actor had died](602-ray-tasks-took-the-cpus.md)
-- [603: On Ray, one node that could not start kept a majority from starting](603-ray-one-node-kept-all-from-starting.md)
-- [604: On Ray, a spare whose node could not start kept its place](604-ray-a-spare-that-cannot-start.md)
-- [605: No alert fired for pods that were gone](605-no-alert-for-pods-that-are-gone.md)
-- [606: No alert fired for a node whose scrape job had another name](606-no-alert-under-another-job.md)
-- [607: The Compose file's three nodes each counted on 80% of their one machine](607-compose-nodes-share-a-machine.md)
-- [665: On Ray, a machine that is known by its host name did not find its data](665-ray-machines-with-names.md)
+- [0212: On Ray, a driver that just ended lost every row in memory](0212-a-driver-that-just-ends.md)
+- [0270: On Ray, the cluster was stopped before the driver's last pushes were saved](0270-the-last-pushes-of-a-driver.md)
+- [0600: On Ray, new addresses gave an empty cluster beside the data](0600-ray-formed-a-cluster-beside-the-data.md)
+- [0601: On Ray, machines that returned with their data got no node](0601-ray-machines-that-return.md)
+- [0602: On Ray, tasks took the CPUs of a node whose actor had died](0602-ray-tasks-took-the-cpus.md)
+- [0603: On Ray, one node that could not start kept a majority from starting](0603-ray-one-node-kept-all-from-starting.md)
+- [0604: On Ray, a spare whose node could not start kept its place](0604-ray-a-spare-that-cannot-start.md)
+- [0605: No alert fired for pods that were gone](0605-no-alert-for-pods-that-are-gone.md)
+- [0606: No alert fired for a node whose scrape job had another name](0606-no-alert-under-another-job.md)
+- [0607: The Compose file's three nodes each counted on 80% of their one machine](0607-compose-nodes-share-a-machine.md)
+- [0665: On Ray, a machine that is known by its host name did not find its data](0665-ray-machines-with-names.md)
 - [3510: A second Ray job's nodes joined the first one's cluster](3510-a-ray-job-joined-anothers-cluster.md)
 - [3511: A machine that was quickly back in Ray got no node](3511-a-quickly-restarted-ray-machine-got-no-node.md)
 - [3512: A gateway that ran as `nobody` in a user namespace admitted every local user](3512-unmapped-users-passed-for-nobody.md)
@@ -727,20 +727,20 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 
 ## Tests and the simulator
 
-- [524: A false alarm of a fuzzer, and two waits without an end](524-two-faults-of-tests.md)
-- [583: `--lasting` excused too much after a removal](583-the-simulator-excused-too-much.md)
-- [629: A test waited for a dead node to stay a voter](629-a-test-waited-for-a-dead-voter.md)
-- [638: No random seed waited for memory](638-seeds-that-lack-room.md)
-- [711: `--lasting` excused groups that had lost no sound voter](711-an-excuse-for-the-wrong-group.md)
-- [712: `--lasting` ran no `recover` after one of two voters had crashed in memory mode](712-one-of-two-voters-in-memory-mode.md)
-- [735: A test of read tokens raced with the catalog's own entry](735-a-test-raced-with-the-catalog.md)
-- [736: A test read a node's memory a tick too early](736-a-test-read-a-gauge-too-early.md)
-- [760: Tests by hand could take random bytes for a table's name](760-a-table-name-among-random-bytes.md)
-- [800: `--lasting` let any group need `recover` once one had two voters](800-an-excuse-for-each-group.md)
-- [830: Five tests had races or waits of their own](830-races-of-the-tests-own.md)
-- [860: The tests of crowds compared two CPU times](860-tests-of-crowds-compared-times.md)
-- [908: `--lasting` blamed a group that it should have excused](908-two-false-alarms-of-the-simulator.md)
-- [980: The simulator's operator missed a node without room](980-the-simulators-operator-missed-a-full-node.md)
+- [0524: A false alarm of a fuzzer, and two waits without an end](0524-two-faults-of-tests.md)
+- [0583: `--lasting` excused too much after a removal](0583-the-simulator-excused-too-much.md)
+- [0629: A test waited for a dead node to stay a voter](0629-a-test-waited-for-a-dead-voter.md)
+- [0638: No random seed waited for memory](0638-seeds-that-lack-room.md)
+- [0711: `--lasting` excused groups that had lost no sound voter](0711-an-excuse-for-the-wrong-group.md)
+- [0712: `--lasting` ran no `recover` after one of two voters had crashed in memory mode](0712-one-of-two-voters-in-memory-mode.md)
+- [0735: A test of read tokens raced with the catalog's own entry](0735-a-test-raced-with-the-catalog.md)
+- [0736: A test read a node's memory a tick too early](0736-a-test-read-a-gauge-too-early.md)
+- [0760: Tests by hand could take random bytes for a table's name](0760-a-table-name-among-random-bytes.md)
+- [0800: `--lasting` let any group need `recover` once one had two voters](0800-an-excuse-for-each-group.md)
+- [0830: Five tests had races or waits of their own](0830-races-of-the-tests-own.md)
+- [0860: The tests of crowds compared two CPU times](0860-tests-of-crowds-compared-times.md)
+- [0908: `--lasting` blamed a group that it should have excused](0908-two-false-alarms-of-the-simulator.md)
+- [0980: The simulator's operator missed a node without room](0980-the-simulators-operator-missed-a-full-node.md)
 - [1012: The simulator took a record in doubt for a stray replica](1012-a-record-in-doubt-passed-for-a-stray.md)
 - [1840: A test of the seal raced the follower's record](1840-a-test-of-the-seal-raced-the-followers-record.md)
 - [2320: Repairs in memory mode deleted every checkpoint](2320-repairs-deleted-every-checkpoint.md)

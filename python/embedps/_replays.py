@@ -7,7 +7,7 @@ A short replay cannot be avoided, since a crash leaves the shards, and the ranks
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-# journal/4380-restarts-go-on-from-the-rows.md has the damage for each length.
+# journal/decisions/4380-restarts-go-on-from-the-rows.md has the damage for each length.
 LEAST_ALLOWED = 32
 
 

@@ -38,7 +38,7 @@ def test_a_broken_link_fails_the_build(tmp_path: Path) -> None:
         "README.md": "docs/no-such-page.md",
         "docs/index.md": "../deploy/no-such-file.yaml",
         "docs/install.md": "../SECURITY.md#no-such-heading",
-        "journal/002-log.md": "../docs/limits.md#no-such-section",
+        "journal/decisions/0002-log.md": "../docs/limits.md#no-such-section",
     }
     for page, link in broken.items():
         (root / page).write_text(f"{(root / page).read_text()}\n[broken]({link})\n")

@@ -4,7 +4,7 @@ from planted.bug import GROUP, REPLICA, Bug, Edit, RustTest, Seeds, story
 
 FRESHNESS = f"{REPLICA}/read/freshness.rs"
 TRUST = f"{GROUP}/trust.rs"
-LINE = "crates/node/src/rows/line.rs"
+LINE = "crates/node/src/rows/job_queue.rs"
 READS = f"{REPLICA}/read/reads.rs"
 STALE = "a stale replica takes itself for fresh"
 # A majority goes on without a saved push. Timing decides which of four oracles is the first to see it.

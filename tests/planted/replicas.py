@@ -38,7 +38,7 @@ BUGS = [
             ),
             Edit(
                 MEMBERS,
-                "Fate::Abandoned }, Proof::Members);",
+                "EndReason::Abandoned },\n            Proof::Members,\n        );",
                 """@ if self.founders.index == 1 {
                     *self = Self::founder(cx, self.shard, self.meta.id, self.founders.clone());
                 }""",

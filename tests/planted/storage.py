@@ -4,7 +4,7 @@ from planted.bug import Bug, Edit, RustTest, Seeds
 
 LOG = "crates/store/src/log"
 FAULTS = "crates/store/src/tests/faults.rs"
-LINE = "crates/node/src/rows/line.rs"
+LINE = "crates/node/src/rows/job_queue.rs"
 TABLE = "crates/table/src"
 
 BUGS = [

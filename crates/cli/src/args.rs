@@ -146,15 +146,15 @@ pub(crate) struct Shape {
     #[arg(long, value_name = "N", default_value_t = 3)]
     pub(crate) replicas: u32,
     /// Where a push must be before it is acknowledged
-    #[arg(long, value_enum, default_value_t = Kept::Disk)]
-    durability: Kept,
+    #[arg(long, value_enum, default_value_t = DurabilityArg::Disk)]
+    durability: DurabilityArg,
     /// How long a node may be silent before its replicas are rebuilt elsewhere [default: 60s]
     #[arg(long, value_name = "TIME", value_parser = duration)]
     grace: Option<Duration>,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
-enum Kept {
+enum DurabilityArg {
     /// On the disks of a majority: survives a power cut of the whole cluster
     Disk,
     /// In the memory of a majority: faster, and survives any minority of crashes
@@ -424,8 +424,8 @@ impl Shape {
             shards: self.shards.unwrap_or(Settings::SHARDS_BY_CORES),
             replicas: self.replicas,
             durability: match self.durability {
-                Kept::Disk => Durability::Disk,
-                Kept::Memory => Durability::Memory,
+                DurabilityArg::Disk => Durability::Disk,
+                DurabilityArg::Memory => Durability::Memory,
             },
             grace: self.grace.unwrap_or(Settings::DEFAULT_GRACE),
         };

@@ -25,7 +25,7 @@ const LARGE_ROUNDS: usize = 2;
 const SEARCHES: usize = 4;
 const STARTS: usize = 4;
 
-pub(crate) struct Budget {
+pub(crate) struct RoundBudget {
     tables: AtomicU32,
     large_rounds: Arc<Semaphore>,
     /// For the tables that list their copy's IDs.
@@ -47,7 +47,7 @@ pub(crate) struct Allowance {
     _turn: Option<Arc<OwnedSemaphorePermit>>,
 }
 
-impl Budget {
+impl RoundBudget {
     pub(crate) fn new() -> Self {
         let (searches, starts) = (Semaphore::new(SEARCHES), Semaphore::new(STARTS));
         Self {

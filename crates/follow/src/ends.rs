@@ -17,7 +17,7 @@ use embedps_table::{Alteration, Aspects, Storage, Table, TableSpec, Wire, name_h
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use crate::budget::Budget;
+use crate::budget::RoundBudget;
 use crate::error::Error;
 use crate::pool::Pool;
 use crate::record::{self, Note, Record};
@@ -72,7 +72,7 @@ pub(crate) struct Ends {
     pub(crate) prefix: Option<Prefix>,
     /// All tables' writers share it.
     pub(crate) destination: Client,
-    pub(crate) budget: Budget,
+    pub(crate) budget: RoundBudget,
     pub(crate) pool: Pool,
     pub(crate) started_at: Instant,
     pub(crate) last_look: tokio::sync::Mutex<LastLook>,

@@ -16,7 +16,7 @@ use tokio::sync::SemaphorePermit;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
-use crate::budget::Budget;
+use crate::budget::RoundBudget;
 use crate::copy::Copy;
 use crate::drafts::drop_drafts;
 use crate::ends::{Ends, Options, PATIENCE, connect};
@@ -49,7 +49,7 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
         options,
         source,
         destination,
-        budget: Budget::new(),
+        budget: RoundBudget::new(),
         pool: Default::default(),
         started_at: Instant::now(),
         last_look: Default::default(),

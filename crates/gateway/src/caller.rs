@@ -22,7 +22,7 @@ use hyper::body::Incoming;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::SetOnce;
 
-use crate::room::Room;
+use crate::byte_pool::BytePool;
 
 pub(crate) const TURN_BYTES: usize = 32 << 10;
 /// For one connection's calls of the services that need no token, and what each of those can hold.
@@ -40,7 +40,7 @@ pub(crate) struct Caller {
     is_own_user: OnceLock<bool>,
     /// Set by the first of its calls that is.
     admitted: SetOnce<()>,
-    public_room: Room,
+    public_room: BytePool,
     unread_requests: AtomicUsize,
     turn_bytes_left: AtomicUsize,
     connection: AtomicWaker,
@@ -58,7 +58,7 @@ pub(crate) struct InTurns<S> {
 impl Caller {
     pub(crate) fn new(theirs: SocketAddr, ours: SocketAddr) -> Self {
         let (is_own_user, admitted, unread_requests, turn_bytes_left, connection) = Default::default();
-        let public_room = Room::new(PUBLIC_ROOM_BYTES);
+        let public_room = BytePool::new(PUBLIC_ROOM_BYTES);
         Self {
             theirs,
             ours,

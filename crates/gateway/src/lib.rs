@@ -4,6 +4,7 @@
 //! explicitly as any other. It judges no token either: a call reaches the nodes under its caller's own.
 
 mod access;
+mod byte_pool;
 mod caller;
 mod clients;
 mod connections;
@@ -11,7 +12,6 @@ mod deadline;
 mod lookups;
 mod metrics;
 mod requests;
-mod room;
 mod tls;
 
 #[allow(unreachable_pub)]
@@ -137,7 +137,7 @@ fn routes(access: Access, limits: Limits, metrics: Arc<Metrics>) -> (HealthRepor
     let requests = Requests::new(limits);
     let guarded = Routes::new(Lookups::service(limits, requests.clone(), metrics.clone()))
         .into_axum_router()
-        .route_layer(map_response(room::hold_until_sent))
+        .route_layer(map_response(byte_pool::hold_until_sent))
         .route_layer(from_fn_with_state(requests, requests::count))
         .route_layer(from_fn_with_state(access, access::admit))
         .route_layer(from_fn_with_state(metrics, metrics::observe));

@@ -9,11 +9,11 @@ use embedps_protocol::Refusal;
 use embedps_table::Table;
 use tonic::{Request, Response, Status};
 
+use crate::byte_pool::{BytePool, LARGEST_AT_ONCE};
 use crate::deadline::Deadline;
 use crate::proto::embeddings_server::{Embeddings, EmbeddingsServer};
 use crate::proto::{self, ListTablesRequest, ListTablesResponse, LookupRequest, LookupResponse};
 use crate::requests::Requests;
-use crate::room::{LARGEST_AT_ONCE, Room};
 use crate::{Limits, Metrics};
 
 pub(crate) const MAX_KEYS: usize = 1024;
@@ -28,7 +28,7 @@ pub(crate) struct Lookups {
     limits: Limits,
     requests: Requests,
     /// For the answers.
-    room: Room,
+    room: BytePool,
     metrics: Arc<Metrics>,
 }
 
@@ -105,7 +105,7 @@ impl Lookups {
         requests: Requests,
         metrics: Arc<Metrics>,
     ) -> EmbeddingsServer<Self> {
-        let room = Room::new(LARGEST_AT_ONCE * limits.row_bytes as usize);
+        let room = BytePool::new(LARGEST_AT_ONCE * limits.row_bytes as usize);
         EmbeddingsServer::new(Self { limits, requests, room, metrics })
             .max_decoding_message_size(max_message_bytes(limits))
     }

@@ -12,9 +12,9 @@ use http_body_util::BodyExt;
 use tonic::Status;
 
 use crate::Limits;
+use crate::byte_pool::{BytePermit, BytePool, LARGEST_AT_ONCE};
 use crate::deadline::Deadline;
 use crate::lookups::{MAX_KEYS, max_message_bytes};
-use crate::room::{LARGEST_AT_ONCE, Room, Share};
 
 /// In gRPC, a flag and the message's length.
 const PREFIX_BYTES: usize = 5;
@@ -29,7 +29,7 @@ const DISCARD_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub(crate) struct Requests {
-    room: Room,
+    room: BytePool,
     max_message_bytes: usize,
 }
 
@@ -39,17 +39,17 @@ impl Requests {
         let max_message_bytes = max_message_bytes(limits);
         let largest = cost_bytes(max_message_bytes) + MAX_KEYS * KEYS_BYTES;
         Self {
-            room: Room::new(LARGEST_AT_ONCE * largest.max(limits.row_bytes as usize / 2)),
+            room: BytePool::new(LARGEST_AT_ONCE * largest.max(limits.row_bytes as usize / 2)),
             max_message_bytes,
         }
     }
 
-    pub(crate) async fn take_for_keys(&self, count: usize) -> Result<Share, Status> {
+    pub(crate) async fn take_for_keys(&self, count: usize) -> Result<BytePermit, Status> {
         self.room.take(count * KEYS_BYTES).await
     }
 
     /// Of a message that is too long or is cut short, it returns enough for the service to say so.
-    async fn receive(&self, body: &mut Body) -> Result<(Vec<u8>, Share), Status> {
+    async fn receive(&self, body: &mut Body) -> Result<(Vec<u8>, BytePermit), Status> {
         let mut message = Vec::new();
         self.room.take(CALL_BYTES).await?.wait_for(read(body, &mut message, PREFIX_BYTES)).await??;
         let announced =

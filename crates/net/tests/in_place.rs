@@ -27,12 +27,12 @@ impl Scattered for Pieces {
 }
 
 /// It is taken back once it holds `most_bytes`.
-struct Room {
+struct Destination {
     filled: Mutex<Vec<u8>>,
     most_bytes: usize,
 }
 
-impl Landing for Room {
+impl Landing for Destination {
     fn fill(&self, read: &mut dyn FnMut(&mut [u8]) -> usize) -> bool {
         let mut filled = self.filled.lock().unwrap();
         let mut piece =
@@ -55,7 +55,7 @@ async fn payloads_land_whole_or_until_their_room_is_taken_back() {
         tokio::spawn(async move { Writer::new(near).drain(&outbox).await });
         let mut reader = LandingReader::<Response>::new(Reader::new(far));
         for size in SIZES {
-            let room = Arc::new(Room { filled: Mutex::default(), most_bytes: most_bytes.min(size) });
+            let room = Arc::new(Destination { filled: Mutex::default(), most_bytes: most_bytes.min(size) });
             // A read that has to wait is cancelled, and begun again.
             let response = loop {
                 tokio::select! {

@@ -10,7 +10,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use embedps_net::{SendQueue, now};
 use embedps_protocol::{Answer, Decline, Op, Request, Role, Time};
 use embedps_replica::{
-    ConnectionId, Entry, LineLimits, MeasuredPull, Notice, PullLine, Puller, TURN_COST_BYTES, Undelivered,
+    ConnectionId, LineLimits, MeasuredPull, Notice, PullLine, Puller, QueueOutcome, TURN_COST_BYTES,
+    Undelivered,
 };
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -27,7 +28,7 @@ const MAX_UNSENT_BYTES: usize = 2 << 20;
 /// So pulls get about as many bytes in a pass as pushes do.
 const PASSES_PER_WINDOW: usize = 16;
 
-pub(crate) struct Admission {
+pub(crate) struct PullAdmission {
     limits: LineLimits,
     state: Mutex<State>,
     wanted: Notify,
@@ -35,18 +36,18 @@ pub(crate) struct Admission {
 
 struct State {
     line: PullLine,
-    seats: BTreeMap<ConnectionId, Seat>,
+    seats: BTreeMap<ConnectionId, PullConnection>,
     notices: u64,
 }
 
-struct Seat {
+struct PullConnection {
     outlet: Outlet,
     socket: Option<SendQueue>,
     /// Bounded by the line's window. The connection ends when this is dropped.
     turns: UnboundedSender<Vec<Request>>,
 }
 
-impl Admission {
+impl PullAdmission {
     pub(crate) fn new(limits: LineLimits) -> Arc<Self> {
         let state = Mutex::new(State { line: PullLine::new(limits), seats: BTreeMap::new(), notices: 0 });
         Arc::new(Self { limits, state, wanted: Notify::new() })
@@ -62,7 +63,7 @@ impl Admission {
         let unsent_bytes = (self.limits.bound_bytes / FEW_CLIENTS).clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);
         socket.into_iter().for_each(|socket| socket.limit_unsent(unsent_bytes));
         let (turns, receiver) = unbounded_channel();
-        self.state().seats.insert(id, Seat { outlet, socket, turns });
+        self.state().seats.insert(id, PullConnection { outlet, socket, turns });
         receiver
     }
 
@@ -109,9 +110,9 @@ impl Admission {
         };
         let mut state = self.state();
         match state.line.enter(now, puller, pulls) {
-            Entry::Admitted(pulls) => requests.extend(outlet.promise(now, pulls)),
-            Entry::Queued => {}
-            Entry::Full(pulls) => pulls.iter().for_each(|it| outlet.say(it.0.id, Err(Decline::Busy))),
+            QueueOutcome::Admitted(pulls) => requests.extend(outlet.promise(now, pulls)),
+            QueueOutcome::Queued => {}
+            QueueOutcome::Full(pulls) => pulls.iter().for_each(|it| outlet.say(it.0.id, Err(Decline::Busy))),
         }
         if state.line.needs_look() {
             self.wanted.notify_one();
@@ -150,7 +151,7 @@ impl State {
     fn give_turns(&mut self, most_bytes: usize, shards: &Shards) -> bool {
         let (now, Self { line, seats, notices }) = (now(), self);
         let hoarder = line.look(now, |id| seats.get(&id)?.undelivered(now));
-        if let Some(Seat { outlet, socket, .. }) = hoarder.and_then(|id| seats.remove(&id)) {
+        if let Some(PullConnection { outlet, socket, .. }) = hoarder.and_then(|id| seats.remove(&id)) {
             embedps_net::strangers::complain(format_args!(
                 "dropped {}, which does not read its rows while others wait for theirs",
                 outlet.from
@@ -180,7 +181,7 @@ impl State {
     }
 }
 
-impl Seat {
+impl PullConnection {
     fn give(&self, now: Time, pulls: Vec<MeasuredPull>) {
         if !pulls.is_empty() {
             let _ = self.turns.send(self.outlet.promise(now, pulls).collect());

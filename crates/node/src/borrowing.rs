@@ -17,7 +17,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 const SETTLED_PERCENT: u64 = 90;
 
 /// A node's [`Use`] and its loan, on the board.
-type Said = [[u8; 8]; 4];
+type BoardEntry = [[u8; 8]; 4];
 
 /// One node's place among those of its command.
 #[derive(Clone, Debug)]
@@ -34,7 +34,7 @@ impl Siblings {
     /// A file in memory for what the nodes tell each other. Processes that are started while it is open find it at the path.
     pub fn board(count: usize) -> io::Result<(impl Sized, PathBuf)> {
         let file = File::from(memfd_create("embedps-siblings", MemfdFlags::empty())?);
-        file.set_len((count * size_of::<Said>()) as u64)?;
+        file.set_len((count * size_of::<BoardEntry>()) as u64)?;
         let path = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file));
         Ok((file, path.into()))
     }
@@ -69,11 +69,12 @@ impl Borrower {
 
     /// At each tick. Returns what the node may take beyond its share.
     pub(crate) fn review(&mut self, own: Use) -> u64 {
-        let said: Said =
+        let said: BoardEntry =
             [own.row_bytes, own.process_bytes, own.is_loaded.into(), self.loan.bytes()].map(u64::to_ne_bytes);
         let mut all = vec![said; self.place.count];
         // If the board cannot be read, the others count as being like this node, and so lend nothing.
-        let _ = self.board.write_all_at(said.as_flattened(), (self.place.nth * size_of::<Said>()) as u64);
+        let _ =
+            self.board.write_all_at(said.as_flattened(), (self.place.nth * size_of::<BoardEntry>()) as u64);
         let _ = self.board.read_at(all.as_flattened_mut().as_flattened_mut(), 0);
         let (uses, loans): (Vec<_>, Vec<_>) = all
             .iter()

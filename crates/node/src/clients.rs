@@ -14,7 +14,7 @@ use embedps_protocol::{Access, Decline, Op, Request, Response, Role, ShardId, Ti
 use embedps_replica::ConnectionId;
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use crate::admission::Admission;
+use crate::admission::PullAdmission;
 use crate::allowance::{Allowance, least_time};
 use crate::audit;
 use crate::handover::Handover;
@@ -22,27 +22,27 @@ use crate::huge_pulls::large_time;
 use crate::inbox::Inbox;
 use crate::intake::{LARGE_BYTES, Permit, price, price_beside_line};
 use crate::outlets::Outlet;
-use crate::quota::{Arrival, Guest, Read};
+use crate::quota::{ClientSlot, RawRequest, Read};
 use crate::rows::Shards;
-use crate::unread::Share;
+use crate::unread::ReceiveShare;
 use crate::watch::Caller;
 
 /// How often the driver hears that large requests are arriving.
 const ARRIVAL_PERIOD: Duration = Duration::from_secs(2);
 
 /// Tells the driver when a connection has ended, even if its task was cancelled.
-struct Open<'a> {
+struct ClientConnection<'a> {
     id: ConnectionId,
     outlet: Outlet,
     access: Access,
-    guest: Guest,
+    slot: ClientSlot,
     caller: Caller,
     inbox: &'a Inbox,
     shards: &'a Shards,
     handover: Handover<'a>,
 }
 
-impl Drop for Open<'_> {
+impl Drop for ClientConnection<'_> {
     fn drop(&mut self) {
         self.inbox.admission.close(self.id);
         self.outlet.outbox.close();
@@ -56,13 +56,22 @@ pub(crate) async fn serve(
     from: SocketAddr,
     (mut reader, mut writer): (Reader, Writer),
     access: Access,
-    guest: Guest,
+    slot: ClientSlot,
     inbox: &Inbox,
     shards: &Shards,
 ) -> Result<(), Error> {
-    let outlet = Outlet::new(from, access.clone(), guest.reserve(), inbox.answers.clone());
+    let outlet = Outlet::new(from, access.clone(), slot.reserve(), inbox.answers.clone());
     let caller = Caller::new(id.0, from.ip(), access.prefix.clone());
-    let open = Open { id, outlet, access, guest, caller, inbox, shards, handover: Handover::new(id, inbox) };
+    let open = ClientConnection {
+        id,
+        outlet,
+        access,
+        slot,
+        caller,
+        inbox,
+        shards,
+        handover: Handover::new(id, inbox),
+    };
     inbox.opened(id, open.outlet.clone());
     let turns = inbox.admission.open(id, open.outlet.clone(), writer.send_queue());
     let share = writer.send_queue().map(|socket| inbox.gate.unread.open(id, socket));
@@ -72,21 +81,25 @@ pub(crate) async fn serve(
         result = open.handover.beside(open.read_requests(&mut reader, share)) => result,
         () = open.handover.beside(open.serve_turns(turns)) => Ok(()),
         result = tokio::task::unconstrained(writer.drain(&open.outlet.outbox)) => result,
-        () = open.guest.displaced() => Ok(()),
+        () = open.slot.displaced() => Ok(()),
         never = keep_alive(&open.outlet.outbox) => match never {},
     }
 }
 
-impl Open<'_> {
-    async fn read_requests(&self, reader: &mut Reader, mut share: Option<Share<'_>>) -> Result<(), Error> {
-        let (mut pace, mut tell_at) = (Allowance::pace(), now());
+impl ClientConnection<'_> {
+    async fn read_requests(
+        &self,
+        reader: &mut Reader,
+        mut share: Option<ReceiveShare<'_>>,
+    ) -> Result<(), Error> {
+        let (mut pace, mut report_at) = (Allowance::pace(), now());
         loop {
             self.outlet.outbox.drained_until(|| self.outlet.may_ask()).await;
             let length = reader.announced_bytes().await?;
-            self.guest.check_length(length)?;
+            self.slot.check_length(length)?;
             let reading = async {
-                if self.guest.role > Role::Read {
-                    return self.read_from_trainer(reader, &mut tell_at).await;
+                if self.slot.role > Role::Read {
+                    return self.read_from_trainer(reader, &mut report_at).await;
                 }
                 if let Some(time) = self.read_from_reader(reader).await? {
                     let now = now();
@@ -110,7 +123,7 @@ impl Open<'_> {
     /// Ends if the connection must, since it keeps others waiting.
     async fn serve_turns(&self, mut turns: UnboundedReceiver<Vec<Request>>) {
         while let Some(pulls) = turns.recv().await {
-            if self.guest.role > Role::Read {
+            if self.slot.role > Role::Read {
                 // The line has spaced them out already.
                 self.serve(pulls, self.inbox.intake.free_permit());
                 continue;
@@ -132,7 +145,7 @@ impl Open<'_> {
         permit
     }
 
-    async fn read_from_trainer(&self, reader: &mut Reader, tell_at: &mut Time) -> Result<(), Error> {
+    async fn read_from_trainer(&self, reader: &mut Reader, report_at: &mut Time) -> Result<(), Error> {
         reader.peek().await?;
         let (mut count, mut sum) = (0, 0);
         for price in reader.buffered_messages().map(|message| self.price(message.len(), message)) {
@@ -142,7 +155,7 @@ impl Open<'_> {
             (count, sum) = (count + 1, sum + price);
         }
         if count > 0 {
-            let permit = self.inbox.intake.permit(self.guest.role, sum).await;
+            let permit = self.inbox.intake.permit(self.slot.role, sum).await;
             let mut requests = Vec::with_capacity(count);
             for message in std::iter::from_fn(|| reader.read_buffered()).take(count) {
                 requests.push(codec::decode(message)?);
@@ -153,7 +166,7 @@ impl Open<'_> {
         let read = tokio::select! {
             biased;
             read = self.read_in_turns(reader) => read?,
-            never = self.keep_telling(tell_at) => match never {},
+            never = self.report_upload_progress(report_at) => match never {},
         };
         if let Some((arrival, permit)) = read {
             self.hand_on(vec![arrival.decode()?], permit);
@@ -162,18 +175,18 @@ impl Open<'_> {
     }
 
     fn price(&self, length: usize, start: &[u8]) -> usize {
-        let has_line = self.guest.role > Role::Read && Admission::has_line(&self.outlet);
+        let has_line = self.slot.role > Role::Read && PullAdmission::has_line(&self.outlet);
         if has_line { price_beside_line(length, start) } else { price(length, start) }
     }
 
-    async fn keep_telling(&self, tell_at: &mut Time) -> std::convert::Infallible {
+    async fn report_upload_progress(&self, report_at: &mut Time) -> std::convert::Infallible {
         loop {
             let now = now();
-            if now >= *tell_at {
+            if now >= *report_at {
                 self.inbox.arriving(self.id);
-                *tell_at = now + ARRIVAL_PERIOD;
+                *report_at = now + ARRIVAL_PERIOD;
             }
-            tokio::time::sleep(*tell_at - now).await;
+            tokio::time::sleep(*report_at - now).await;
         }
     }
 
@@ -201,10 +214,10 @@ impl Open<'_> {
     }
 
     /// Reads the next request. `None` if it had to give way.
-    async fn read_in_turns(&self, reader: &mut Reader) -> Result<Option<(Arrival, Permit)>, Error> {
+    async fn read_in_turns(&self, reader: &mut Reader) -> Result<Option<(RawRequest, Permit)>, Error> {
         let price = reader.peek().await.map(|(length, start)| self.price(length, start))?;
-        let reading = self.guest.read(reader, &self.inbox.gate);
-        let (read, mut permit) = self.inbox.intake.in_turns(self.guest.role, price, reading).await;
+        let reading = self.slot.read(reader, &self.inbox.gate);
+        let (read, mut permit) = self.inbox.intake.in_turns(self.slot.role, price, reading).await;
         Ok(match read? {
             Read::Arrived(arrival, room) => {
                 permit.room = room;

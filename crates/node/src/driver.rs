@@ -16,14 +16,14 @@ use embedps_replica::{ConnectionId, Node, Output, RowJob, RowResult, Screened};
 use embedps_store::{Store, StoreEvent};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::admission::Admission;
+use crate::admission::PullAdmission;
 use crate::borrowing::{Borrower, Use};
 use crate::busy_time::BusyTime;
 use crate::failpoints::Failpoints;
 use crate::huge_pulls::HugePulls;
 use crate::identity::OwnIdentity;
 use crate::inbox::{Bulk, FromClient, Inputs, Requests, Urgent};
-use crate::memory::Gauge;
+use crate::memory::MemoryGauge;
 use crate::outlets::Clients;
 use crate::peers::Peers;
 use crate::rows::Rows;
@@ -50,7 +50,7 @@ const KEYS_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Driver {
     pub(crate) node: Node,
-    pub(crate) memory: Gauge,
+    pub(crate) memory: MemoryGauge,
     pub(crate) borrower: Option<Borrower>,
     pub(crate) store: Store,
     pub(crate) clients: Clients,
@@ -58,7 +58,7 @@ pub(crate) struct Driver {
     pub(crate) seeds: Seeds,
     pub(crate) own: OwnIdentity,
     pub(crate) rows: Rows,
-    pub(crate) admission: Arc<Admission>,
+    pub(crate) admission: Arc<PullAdmission>,
     pub(crate) huge_pulls: Arc<HugePulls>,
     pub(crate) watch: Watch,
     pub(crate) credentials: Credentials,

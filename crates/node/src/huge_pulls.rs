@@ -42,13 +42,13 @@ struct Spacing {
 }
 
 /// A huge pull keeps this until the rows are through with it.
-pub(crate) struct Turn {
+pub(crate) struct HugePullPermit {
     pulls: Arc<HugePulls>,
     began: Time,
     _first: OwnedMutexGuard<()>,
 }
 
-impl Drop for Turn {
+impl Drop for HugePullPermit {
     fn drop(&mut self) {
         self.pulls.spacing().end_turn(self.began, embedps_net::now());
     }
@@ -75,7 +75,7 @@ impl HugePulls {
     }
 
     /// Only a huge pull waits, and it needs a turn only while the node takes pushes.
-    pub(crate) async fn let_in(self: &Arc<Self>, time: Duration) -> Option<Turn> {
+    pub(crate) async fn let_in(self: &Arc<Self>, time: Duration) -> Option<HugePullPermit> {
         if time <= HUGE {
             return None;
         }
@@ -83,7 +83,7 @@ impl HugePulls {
         loop {
             let began = embedps_net::now();
             let Err(wait) = self.spacing().let_in(began, time) else {
-                return self.is_trained(began).then(|| Turn { pulls: self.clone(), began, _first });
+                return self.is_trained(began).then(|| HugePullPermit { pulls: self.clone(), began, _first });
             };
             tokio::time::sleep(wait).await;
         }

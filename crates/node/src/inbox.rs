@@ -14,11 +14,11 @@ use embedps_store::StoreEvent;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
-use crate::admission::Admission;
+use crate::admission::PullAdmission;
 use crate::huge_pulls::HugePulls;
 use crate::intake::{Intake, Permit};
-use crate::limits::Budget;
-use crate::memory::Gate;
+use crate::limits::MemoryBudget;
+use crate::memory::MemoryGate;
 use crate::outlets::{Answers, Outlet};
 use crate::view::View;
 use crate::watch::DemandMeter;
@@ -28,7 +28,7 @@ const OVERHEAD_BYTES: usize = 512;
 
 /// Handled before anything else.
 pub(crate) enum Urgent {
-    Frame(Frame, Room),
+    Frame(Frame, QueuePermit),
     Store(StoreEvent),
     Rows(ShardId, Ticket, RowResult),
     Seed(Address, Vec<Identity>, bool),
@@ -51,10 +51,10 @@ pub(crate) struct Requests {
 }
 
 /// A place in a queue, given back when it is dropped.
-pub(crate) type Room = OwnedSemaphorePermit;
+pub(crate) type QueuePermit = OwnedSemaphorePermit;
 
 /// A frame, with the screening of each request that it relays.
-pub(crate) type Bulk = (Frame, Vec<Option<Screened>>, Room);
+pub(crate) type Bulk = (Frame, Vec<Option<Screened>>, QueuePermit);
 
 /// The sending side. What is sent after the driver has ended is dropped.
 #[derive(Clone)]
@@ -70,10 +70,10 @@ pub(crate) struct Inbox {
     threads: usize,
     address: Address,
     pub(crate) intake: Arc<Intake>,
-    pub(crate) admission: Arc<Admission>,
+    pub(crate) admission: Arc<PullAdmission>,
     pub(crate) answers: Arc<Answers>,
     pub(crate) huge_pulls: Arc<HugePulls>,
-    pub(crate) gate: Arc<Gate>,
+    pub(crate) gate: Arc<MemoryGate>,
     pub(crate) demand: Arc<DemandMeter>,
     map: watch::Receiver<Option<Arc<ClusterMap>>>,
 }
@@ -98,7 +98,12 @@ impl Inputs {
 }
 
 /// Each queue of frames holds at most its share of the budget, or one that is larger.
-pub(crate) fn new(address: Address, budget: &Budget, threads: usize, gate: Arc<Gate>) -> (Inbox, Inputs) {
+pub(crate) fn new(
+    address: Address,
+    budget: &MemoryBudget,
+    threads: usize,
+    gate: Arc<MemoryGate>,
+) -> (Inbox, Inputs) {
     let bound_bytes = budget.inbox_bytes();
     let (urgent, bulk, clients) = (unbounded_channel(), unbounded_channel(), unbounded_channel());
     let room = || Arc::new(Semaphore::new(bound_bytes as usize));
@@ -115,7 +120,7 @@ pub(crate) fn new(address: Address, budget: &Budget, threads: usize, gate: Arc<G
         threads,
         address,
         intake: Arc::new(Intake::new(threads)),
-        admission: Admission::new(budget.line(threads)),
+        admission: PullAdmission::new(budget.line(threads)),
         answers: Answers::new(budget.response_bytes()),
         huge_pulls: Arc::default(),
         gate,
@@ -206,7 +211,7 @@ impl Inbox {
         taken.sum::<usize>() + self.intake.held_bytes()
     }
 
-    async fn room(&self, queue: &Arc<Semaphore>, bytes: usize) -> Room {
+    async fn room(&self, queue: &Arc<Semaphore>, bytes: usize) -> QueuePermit {
         let bytes = (bytes + OVERHEAD_BYTES).min(self.bound_bytes as usize) as u32;
         queue.clone().acquire_many_owned(bytes).await.expect("the semaphore is never closed")
     }

@@ -20,8 +20,8 @@ use embedps_protocol::{Request, Role, codec};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use crate::huge_pulls::Turn;
-use crate::unfinished::Room;
+use crate::huge_pulls::HugePullPermit;
+use crate::uploads::UploadPermit;
 
 /// From this size on, requests come in one at a time for each thread. It is the keys of 8,192 rows.
 pub(crate) const LARGE_BYTES: usize = 64 << 10;
@@ -56,9 +56,9 @@ pub(crate) struct Permit {
     lane: Arc<Lane>,
     bytes: usize,
     /// That of a request which did not fit in its connection's buffer.
-    pub(crate) room: Option<Room>,
+    pub(crate) room: Option<UploadPermit>,
     /// That of a read token's huge pull.
-    pub(crate) turn: Option<Turn>,
+    pub(crate) turn: Option<HugePullPermit>,
 }
 
 /// What the encoded request of this length and with this start counts for. So heads that swell are decoded one at a time.

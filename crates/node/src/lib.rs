@@ -39,8 +39,8 @@ mod rows;
 mod seeds;
 mod sockets;
 mod stripes;
-mod unfinished;
 mod unread;
+mod uploads;
 mod view;
 mod watch;
 
@@ -63,8 +63,8 @@ use crate::express::Express;
 pub use crate::http::serve_metrics;
 use crate::identity::OwnIdentity;
 use crate::inbox::Urgent;
-use crate::limits::Budget;
-use crate::memory::Gauge;
+use crate::limits::MemoryBudget;
+use crate::memory::MemoryGauge;
 pub use crate::memory::{Frugality, without_huge_pages};
 use crate::outlets::Clients;
 use crate::peers::{Exchange, Peers};
@@ -120,7 +120,7 @@ pub fn default_memory_limit_bytes() -> u64 {
 
 /// For a node with this memory limit, among so many on its machine.
 pub fn default_threads(memory_bytes: u64, nodes: usize) -> usize {
-    machine::usable_cores().div_ceil(nodes).min(Budget::new(memory_bytes).default_threads())
+    machine::usable_cores().div_ceil(nodes).min(MemoryBudget::new(memory_bytes).default_threads())
 }
 
 /// Why a node did not start, or could not go on.
@@ -161,8 +161,8 @@ pub fn serve(options: Options) -> Result<(), Error> {
     }));
     embedps_net::raise_descriptor_limit();
     let memory_bytes = options.memory_limit_bytes.unwrap_or_else(default_memory_limit_bytes);
-    let budget = Budget::new(memory_bytes);
-    let memory = Gauge::new(&budget, options.set_frugal);
+    let budget = MemoryBudget::new(memory_bytes);
+    let memory = MemoryGauge::new(&budget, options.set_frugal);
 
     let threads = options.threads.unwrap_or_else(|| default_threads(memory_bytes, 1)).max(1);
     let mut builder = if threads == 1 {
@@ -183,7 +183,12 @@ pub fn serve(options: Options) -> Result<(), Error> {
     result
 }
 
-async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) -> Result<(), Error> {
+async fn run(
+    options: Options,
+    threads: usize,
+    budget: MemoryBudget,
+    memory: MemoryGauge,
+) -> Result<(), Error> {
     let mut signals =
         embedps_net::signals::Signals::of_stop().map_err(|error| Error::System("catch signals", error))?;
 

@@ -31,12 +31,12 @@ const MIN_LOG_BYTES: u64 = 16 << 20;
 const SMALL_DISK_BYTES: u64 = 16_000_000_000;
 
 /// The memory of the process, divided.
-pub(crate) struct Budget {
+pub(crate) struct MemoryBudget {
     pub(crate) row_bytes: u64,
     pub(crate) slack_bytes: u64,
 }
 
-impl Budget {
+impl MemoryBudget {
     pub(crate) fn new(memory_bytes: u64) -> Self {
         let row_bytes = embedps_protocol::row_limit_bytes(memory_bytes);
         Self { row_bytes, slack_bytes: memory_bytes - row_bytes }
@@ -167,7 +167,7 @@ mod tests {
     #[test]
     fn rows_and_all_full_buffers_fit_in_memory() {
         for memory_bytes in [64 << 20, GIB, 4 * GIB, 100 * GIB] {
-            let budget = Budget::new(memory_bytes);
+            let budget = MemoryBudget::new(memory_bytes);
             let limits = budget.limits(GIB);
             let node = limits.log_cache_bytes + 3 * budget.inbox_bytes() as usize + budget.response_bytes();
             let node = node + 2 * limits.reserve_bytes + limits.change_bytes + budget.line(1).key_bytes;
@@ -180,7 +180,7 @@ mod tests {
     #[test]
     fn a_node_without_room_for_a_piece_of_a_copy_is_over_its_limit() {
         for memory_bytes in [64 << 20, GIB, 4 * GIB, 100 * GIB] {
-            let limits = Budget::new(memory_bytes).limits(GIB);
+            let limits = MemoryBudget::new(memory_bytes).limits(GIB);
             assert!(limits.piece_bytes as u64 <= limits.overdraft_bytes);
         }
     }

@@ -19,14 +19,14 @@ use crate::clients;
 use crate::express::Express;
 use crate::identity::OwnIdentity;
 use crate::inbox::Inbox;
-use crate::limits::Budget;
+use crate::limits::MemoryBudget;
 use crate::peers::Exchange;
 use crate::quota::Quotas;
 use crate::rows::Shards;
 
 const RELOAD_PERIOD: Duration = Duration::from_secs(1);
 
-struct Door {
+struct Acceptor {
     own: OwnIdentity,
     credentials: Credentials,
     quotas: Quotas,
@@ -43,7 +43,7 @@ pub(crate) fn spawn(
     listener: TcpListener,
     own: OwnIdentity,
     credentials: Credentials,
-    budget: &Budget,
+    budget: &MemoryBudget,
     (inbox, shards): (Inbox, Arc<Shards>),
     exchange: Arc<Exchange>,
     express: Express,
@@ -55,7 +55,7 @@ pub(crate) fn spawn(
             thread.name("credentials".into()).spawn(move || keep_reloading(&credentials, reload))?;
         }
     }
-    let door = Arc::new(Door {
+    let acceptor = Arc::new(Acceptor {
         own,
         credentials,
         quotas: budget.quotas(),
@@ -66,15 +66,19 @@ pub(crate) fn spawn(
         express,
     });
     strangers::spawn("listener", listener, budget.handshakes(), move |stream, from, number| {
-        let door = door.clone();
+        let acceptor = acceptor.clone();
         async move {
-            door.admit(stream, from, ConnectionId(number)).await.map_err(|e| ended(from, &e)).unwrap_or(false)
+            acceptor
+                .admit(stream, from, ConnectionId(number))
+                .await
+                .map_err(|e| ended(from, &e))
+                .unwrap_or(false)
         }
     })
     .map(drop)
 }
 
-impl Door {
+impl Acceptor {
     /// Says whether others may be kept waiting for callers like this one. Readers must not be able to hold anybody up.
     async fn admit(
         self: Arc<Self>,
@@ -85,9 +89,9 @@ impl Door {
         let stream = strangers::hand_to(&self.workers, stream)?;
         let (purpose, connection) = embedps_net::accept(stream, self.own.get(), &self.credentials).await?;
         let _entered = self.workers.enter();
-        let (door, role) = (self.clone(), connection.pass.access.role);
+        let (acceptor, role) = (self.clone(), connection.pass.access.role);
         self.express.spawn(purpose, async move {
-            door.serve(id, from, purpose, connection).await.unwrap_or_else(|error| ended(from, &error));
+            acceptor.serve(id, from, purpose, connection).await.unwrap_or_else(|error| ended(from, &error));
         });
         Ok(role > Role::Read)
     }
@@ -104,13 +108,13 @@ impl Door {
             match purpose {
                 Purpose::Peer(lane) => self.exchange.answer(lane, reader, writer).await,
                 Purpose::Client => match self.quotas.admit(pass.access.role, pass.access.team()) {
-                    Some(guest) => {
+                    Some(slot) => {
                         clients::serve(
                             id,
                             from,
                             (reader, writer),
                             pass.access.clone(),
-                            guest,
+                            slot,
                             &self.inbox,
                             &self.shards,
                         )

@@ -17,7 +17,7 @@ use embedps_store::ReadGate;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
-use crate::limits::Budget;
+use crate::limits::MemoryBudget;
 use crate::machine::thread_cpu;
 use crate::unread::Unread;
 
@@ -64,8 +64,8 @@ pub fn without_huge_pages<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
-pub(crate) struct Gauge {
-    pub(crate) gate: Arc<Gate>,
+pub(crate) struct MemoryGauge {
+    pub(crate) gate: Arc<MemoryGate>,
     period: Duration,
     due: Time,
     /// From here on the allocator keeps nothing that is free.
@@ -82,9 +82,9 @@ pub(crate) struct Gauge {
     least_bytes: u64,
 }
 
-impl Gauge {
+impl MemoryGauge {
     /// Should come before the process takes much memory: huge pages that it has already are not split.
-    pub(crate) fn new(budget: &Budget, set_frugal: fn(Frugality)) -> Self {
+    pub(crate) fn new(budget: &MemoryBudget, set_frugal: fn(Frugality)) -> Self {
         let (limit_bytes, slack_bytes) = (budget.row_bytes + budget.slack_bytes, budget.slack_bytes);
         let is_small = slack_bytes < MIN_LAVISH_SLACK_BYTES;
         if is_small {
@@ -95,7 +95,7 @@ impl Gauge {
             set_frugal(Frugality::Compact);
         }
         Self {
-            gate: Arc::new(Gate::new(budget)),
+            gate: Arc::new(MemoryGate::new(budget)),
             period: Duration::from_millis((slack_bytes / SLACK_BYTES_PER_MS).min(MAX_PERIOD_MS)),
             due: Time::default(),
             frugal_bytes: limit_bytes - slack_bytes / 2,
@@ -150,7 +150,7 @@ impl Gauge {
 ///
 /// A queue can turn a message down only once it has been read, and every connection may be bringing one.
 #[derive(Debug)]
-pub(crate) struct Gate {
+pub(crate) struct MemoryGate {
     /// Kept open, since descriptors may run out.
     statm: Option<File>,
     /// What the process may hold with a message.
@@ -168,7 +168,7 @@ pub(crate) struct Gate {
     borrowed_bytes: AtomicU64,
     pub(crate) unread: Unread,
     /// One for each [`Sender`], so that no backlog of clients keeps a replica from catching up.
-    lines: [Line; 2],
+    lines: [GateQueue; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -178,26 +178,26 @@ pub(crate) enum Sender {
 }
 
 #[derive(Debug, Default)]
-struct Line {
+struct GateQueue {
     front: Mutex<()>,
     /// Held by the one message that is being read without room. Slow ones would add up.
     overdraft: Mutex<()>,
 }
 
 /// To be kept until the message has been read.
-pub(crate) struct Coming<'a> {
-    gate: &'a Gate,
+pub(crate) struct GatePermit<'a> {
+    gate: &'a MemoryGate,
     bytes: u64,
     _overdraft: Option<MutexGuard<'a, ()>>,
 }
 
-impl Drop for Coming<'_> {
+impl Drop for GatePermit<'_> {
     fn drop(&mut self) {
         self.gate.coming_bytes.fetch_sub(self.bytes, Relaxed);
     }
 }
 
-impl ReadGate for Gate {
+impl ReadGate for MemoryGate {
     fn await_room(&self, bytes: u64) {
         let deadline = Instant::now() + PATIENCE;
         while bytes >= self.large_bytes && !self.fits(bytes, self.disk_bytes) && Instant::now() < deadline {
@@ -206,8 +206,8 @@ impl ReadGate for Gate {
     }
 }
 
-impl Gate {
-    pub(crate) fn new(budget: &Budget) -> Self {
+impl MemoryGate {
+    pub(crate) fn new(budget: &MemoryBudget) -> Self {
         let eighth_bytes = budget.slack_bytes / 8;
         Self {
             statm: File::open("/proc/self/statm").ok(),
@@ -242,7 +242,7 @@ impl Gate {
         SocketMemory { send_bytes, receive_bytes }
     }
 
-    pub(crate) async fn let_in(&self, sender: Sender, length: usize) -> Option<Coming<'_>> {
+    pub(crate) async fn let_in(&self, sender: Sender, length: usize) -> Option<GatePermit<'_>> {
         let bytes = length as u64;
         if bytes < self.large_bytes {
             return None;
@@ -255,7 +255,7 @@ impl Gate {
             overdraft = line.overdraft.try_lock().ok().filter(|_| Instant::now() >= deadline);
         }
         self.coming_bytes.fetch_add(bytes, Relaxed);
-        Some(Coming { gate: self, bytes, _overdraft: overdraft })
+        Some(GatePermit { gate: self, bytes, _overdraft: overdraft })
     }
 
     fn fits(&self, bytes: u64, most_bytes: u64) -> bool {
@@ -292,7 +292,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_large_message_waits_for_those_that_are_being_read_but_not_for_ever() {
         const TIB: usize = 1 << 40;
-        let gate = Gate::new(&Budget { row_bytes: 0, slack_bytes: 8 * TIB as u64 });
+        let gate = MemoryGate::new(&MemoryBudget { row_bytes: 0, slack_bytes: 8 * TIB as u64 });
         let at_once = async |bytes| timeout(PATIENCE / 2, gate.let_in(Sender::Client, bytes)).await;
         let first = at_once(3 * TIB).await.unwrap();
         assert!(at_once(3 * TIB).await.is_err(), "both are let in");
@@ -305,7 +305,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn without_room_peers_are_read_before_the_kernel_ends_their_connections() {
         const TIB: usize = 1 << 40;
-        let gate = Gate::new(&Budget { row_bytes: 0, slack_bytes: 8 * TIB as u64 });
+        let gate = MemoryGate::new(&MemoryBudget { row_bytes: 0, slack_bytes: 8 * TIB as u64 });
         let _held = gate.let_in(Sender::Client, 4 * TIB).await;
         let read = async || drop(gate.let_in(Sender::Peer, 4 * TIB).await);
         let two_lanes_of_two_peers = async { tokio::join!(read(), read(), read(), read()) };
@@ -314,7 +314,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn without_room_clients_are_read_one_at_a_time_and_hold_up_no_peer() {
-        let gate = Gate::new(&Budget { row_bytes: 0, slack_bytes: 0 });
+        let gate = MemoryGate::new(&MemoryBudget { row_bytes: 0, slack_bytes: 0 });
         let within = async |sender, seconds| timeout(seconds * PATIENCE, gate.let_in(sender, 1)).await;
         let slow = within(Sender::Client, 2).await.unwrap();
         let (next, peer) = tokio::join!(biased; within(Sender::Client, 10), within(Sender::Peer, 2));

@@ -58,9 +58,9 @@ pub(crate) struct Answers {
 
 /// The way back to one client, for any thread. Its clones share it.
 #[derive(Clone)]
-pub(crate) struct Outlet(Arc<Way>);
+pub(crate) struct Outlet(Arc<OutletState>);
 
-pub(crate) struct Way {
+pub(crate) struct OutletState {
     pub(crate) outbox: Outbox,
     pub(crate) from: SocketAddr,
     pub(crate) role: Role,
@@ -82,16 +82,16 @@ struct Promise {
 }
 
 /// An answer's room, until the last of it is written, or dropped with its connection.
-struct Room {
+struct AnswerPermit {
     chunks: usize,
     paid_chunks: Arc<AtomicUsize>,
     _bytes: OwnedSemaphorePermit,
 }
 
 /// The room for rows that have yet to be gathered.
-pub(crate) struct Paid(Outlet, Room);
+pub(crate) struct ReservedAnswer(Outlet, AnswerPermit);
 
-impl Drop for Room {
+impl Drop for AnswerPermit {
     fn drop(&mut self) {
         self.paid_chunks.fetch_sub(self.chunks, Relaxed);
     }
@@ -112,9 +112,9 @@ impl Answers {
 }
 
 impl Deref for Outlet {
-    type Target = Way;
+    type Target = OutletState;
 
-    fn deref(&self) -> &Way {
+    fn deref(&self) -> &OutletState {
         &self.0
     }
 }
@@ -123,7 +123,7 @@ impl Outlet {
     pub(crate) fn new(from: SocketAddr, access: Access, reserve: Pool, answers: Arc<Answers>) -> Self {
         // There is room for acknowledgements even behind the largest answer.
         let outbox = Outbox::new(MAX_MESSAGE_BYTES + MAX_UNREAD_BYTES);
-        Self(Arc::new(Way {
+        Self(Arc::new(OutletState {
             outbox,
             from,
             role: access.role,
@@ -190,10 +190,10 @@ impl Outlet {
     }
 
     /// It may be held for long behind a stalled shard, so it comes only out of the half that read tokens may take too.
-    pub(crate) fn pay_for_rows(&self, bytes: usize) -> Option<Paid> {
+    pub(crate) fn pay_for_rows(&self, bytes: usize) -> Option<ReservedAnswer> {
         let bytes = bytes + SHORT_BYTES + OVERHEAD_BYTES;
         let room = self.has_spare(bytes).then(|| self.answers.room.try_take(bytes))??;
-        Some(Paid(self.clone(), self.pay(CHUNKS_OF_ROWS, room)))
+        Some(ReservedAnswer(self.clone(), self.pay(CHUNKS_OF_ROWS, room)))
     }
 
     fn respond(&self, response: Response) {
@@ -220,13 +220,13 @@ impl Outlet {
     }
 
     /// A client asks again for what it does not get.
-    fn send(&self, encoded: Encoded, room: Option<Room>) {
+    fn send(&self, encoded: Encoded, room: Option<AnswerPermit>) {
         let _ = self.outbox.queue_encoded(encoded, room);
     }
 
-    fn pay(&self, chunks: usize, bytes: OwnedSemaphorePermit) -> Room {
+    fn pay(&self, chunks: usize, bytes: OwnedSemaphorePermit) -> AnswerPermit {
         self.paid_chunks.fetch_add(chunks, Relaxed);
-        Room { chunks, paid_chunks: self.paid_chunks.clone(), _bytes: bytes }
+        AnswerPermit { chunks, paid_chunks: self.paid_chunks.clone(), _bytes: bytes }
     }
 
     fn has_spare(&self, bytes: usize) -> bool {
@@ -242,7 +242,7 @@ impl Outlet {
     }
 }
 
-impl Paid {
+impl ReservedAnswer {
     pub(crate) fn send(self, response: Response) {
         let id = response.id;
         self.0.send(self.0.encode(response), Some(self.1));

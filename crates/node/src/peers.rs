@@ -280,14 +280,14 @@ impl Peers {
 }
 
 /// Logs why a node is out of reach, without repeating itself, and when it is back.
-pub(crate) struct Trouble {
+pub(crate) struct OutageLog {
     whom: String,
     since: Option<Time>,
     /// The kind of the last error that was logged.
     warned: Option<Discriminant<Error>>,
 }
 
-impl Trouble {
+impl OutageLog {
     pub(crate) fn new(whom: String) -> Self {
         Self { whom, since: None, warned: None }
     }
@@ -318,7 +318,7 @@ async fn keep_calling(
     outbox: Outbox,
     reached: Arc<AtomicU64>,
 ) {
-    let (mut backoff, mut trouble) = (MIN_BACKOFF, Trouble::new(to.to_string()));
+    let (mut backoff, mut trouble) = (MIN_BACKOFF, OutageLog::new(to.to_string()));
     loop {
         outbox.filled().await;
         if outbox.is_closed() {

@@ -20,8 +20,8 @@ use embedps_protocol::{MAX_TABLES, Request, Role, Team};
 use embedps_table::batch::Keeper;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use crate::memory::{Gate, Sender};
-use crate::unfinished::{Pace, Room, Unfinished};
+use crate::memory::{MemoryGate, Sender};
+use crate::uploads::{UploadPermit, UploadPool, UploadSpeed};
 
 /// Decoded, a head can take many times its size. Only `recover`, with its map, and a restore need a longer one.
 const MAX_HEAD_BYTES: usize = 64 << 10;
@@ -45,23 +45,23 @@ pub(crate) struct Quotas {
 pub(crate) struct Overflow {
     places: usize,
     /// The oldest first.
-    guests: Mutex<VecDeque<Weak<Notify>>>,
+    connections: Mutex<VecDeque<Weak<Notify>>>,
 }
 
 impl Overflow {
     pub(crate) fn new(places: usize) -> Self {
-        Self { places, guests: Mutex::default() }
+        Self { places, connections: Mutex::default() }
     }
 
     fn enter(&self, displace: &Arc<Notify>) {
-        let mut guests = self.guests.lock().expect("a panic aborts the process");
-        guests.retain(|guest| guest.strong_count() > 0);
-        if guests.len() >= self.places
-            && let Some(oldest) = guests.pop_front().and_then(|oldest| oldest.upgrade())
+        let mut connections = self.connections.lock().expect("a panic aborts the process");
+        connections.retain(|slot| slot.strong_count() > 0);
+        if connections.len() >= self.places
+            && let Some(oldest) = connections.pop_front().and_then(|oldest| oldest.upgrade())
         {
             oldest.notify_one();
         }
-        guests.push_back(Arc::downgrade(displace));
+        connections.push_back(Arc::downgrade(displace));
     }
 }
 
@@ -71,7 +71,7 @@ pub(crate) struct Quota {
     /// Each connection of a team holds a reference to its entry.
     teams: Mutex<BTreeMap<Team, Weak<()>>>,
     max_request_bytes: usize,
-    requests: Unfinished,
+    requests: UploadPool,
     answers: Pool,
 }
 
@@ -83,11 +83,11 @@ pub(crate) struct Pool {
 }
 
 /// One client's connection.
-pub(crate) struct Guest {
+pub(crate) struct ClientSlot {
     pub(crate) role: Role,
     quota: Arc<Quota>,
     displace: Arc<Notify>,
-    pace: Pace,
+    speed: UploadSpeed,
     _place: OwnedSemaphorePermit,
     _team: Arc<()>,
     _descriptor: Option<OwnedSemaphorePermit>,
@@ -95,14 +95,14 @@ pub(crate) struct Guest {
 
 pub(crate) enum Read {
     /// With the room to keep until the inbox has taken it.
-    Arrived(Arrival, Option<Room>),
-    /// The request with this ID was [too slow](crate::unfinished), and has been passed over.
+    Arrived(RawRequest, Option<UploadPermit>),
+    /// The request with this ID was [too slow](crate::uploads), and has been passed over.
     GaveWay(u64),
 }
 
 /// A request that has been read, and is safe to decode.
 #[derive(Clone)]
-pub(crate) struct Arrival {
+pub(crate) struct RawRequest {
     pub(crate) bytes: Bytes,
     /// Whether its payload was left out.
     is_too_large: bool,
@@ -110,7 +110,7 @@ pub(crate) struct Arrival {
 
 impl Quotas {
     /// `None` if the role or the team has too many connections.
-    pub(crate) fn admit(&self, role: Role, team: Team) -> Option<Guest> {
+    pub(crate) fn admit(&self, role: Role, team: Team) -> Option<ClientSlot> {
         let quota = match role {
             Role::Owner => &self.owner,
             Role::Train => &self.train,
@@ -132,12 +132,12 @@ impl Quotas {
             }
             self.overflow.enter(&displace);
         }
-        let pace = Pace::default();
-        Some(Guest {
+        let speed = UploadSpeed::default();
+        Some(ClientSlot {
             role,
             quota: quota.clone(),
             displace,
-            pace,
+            speed,
             _team,
             _place: place?,
             _descriptor: descriptor,
@@ -148,7 +148,7 @@ impl Quotas {
 impl Quota {
     pub(crate) fn new(connections: usize, max_request_bytes: usize, answer_bytes: usize) -> Arc<Self> {
         let connections = Arc::new(Semaphore::new(connections.min(Semaphore::MAX_PERMITS)));
-        let (requests, answers) = (Unfinished::new(max_request_bytes), Pool::new(answer_bytes));
+        let (requests, answers) = (UploadPool::new(max_request_bytes), Pool::new(answer_bytes));
         Arc::new(Self { connections, teams: Mutex::default(), max_request_bytes, requests, answers })
     }
 
@@ -187,7 +187,7 @@ impl Pool {
     }
 }
 
-impl Guest {
+impl ClientSlot {
     /// Ends when the connection must make way for a newer one.
     pub(crate) async fn displaced(&self) {
         self.displace.notified().await;
@@ -203,19 +203,19 @@ impl Guest {
     }
 
     /// The next request. It may take any time to arrive, but one that stands still ends its connection.
-    pub(crate) async fn read(&self, reader: &mut Reader, gate: &Gate) -> Result<Read, Error> {
+    pub(crate) async fn read(&self, reader: &mut Reader, gate: &MemoryGate) -> Result<Read, Error> {
         let (length, is_owner) = (reader.announced_bytes().await?, self.role == Role::Owner);
         let (max_bytes, arrivals) = (self.quota.max_request_bytes, reader.arrivals());
         let is_too_large = length > max_bytes;
         if length <= SMALL_BYTES {
             let _coming = gate.let_in(Sender::Client, length).await;
             let bytes = arrivals.unless_silent(reader.read_bytes()).await?;
-            return Ok(Read::Arrived(Arrival { bytes, is_too_large: false }, None));
+            return Ok(Read::Arrived(RawRequest { bytes, is_too_large: false }, None));
         }
         let max_head_bytes = if is_owner { codec::MAX_HEAD_BYTES } else { MAX_HEAD_BYTES };
         let held_bytes = if is_too_large && self.role == Role::Read { 0 } else { length.min(max_bytes) };
         // One that is too large is refused for good, so it has no second try.
-        let (requests, is_lasting) = (&self.quota.requests, is_too_large || self.pace.is_slow_with(length));
+        let (requests, is_lasting) = (&self.quota.requests, is_too_large || self.speed.is_slow_with(length));
         let mut room = if held_bytes == 0 { None } else { Some(requests.take(held_bytes, is_lasting).await) };
         // Only within its role's room, or announcements alone could hold everybody up.
         let _coming = gate.let_in(Sender::Client, held_bytes).await;
@@ -229,7 +229,7 @@ impl Guest {
             Ok(codec::leave_out(&head, max_bytes, keeper.finish()))
         };
         let bytes = match &mut room {
-            Some(room) => requests.try_out(room, &self.pace, arrivals.unless_silent(read)).await,
+            Some(room) => requests.try_out(room, &self.speed, arrivals.unless_silent(read)).await,
             None => Some(arrivals.unless_silent(read).await),
         };
         let Some(bytes) = bytes.transpose()? else {
@@ -239,11 +239,11 @@ impl Guest {
         };
         let is_restore = self.role == Role::Train && Request::is_restore(&bytes);
         at_most(head_bytes(&bytes), if is_restore { MAX_RESTORE_HEAD_BYTES } else { max_head_bytes })?;
-        Ok(Read::Arrived(Arrival { bytes, is_too_large }, room))
+        Ok(Read::Arrived(RawRequest { bytes, is_too_large }, room))
     }
 }
 
-impl Arrival {
+impl RawRequest {
     pub(crate) fn decode(self) -> Result<Request, DecodeError> {
         if self.is_too_large { codec::decode_without_payloads(self.bytes) } else { codec::decode(self.bytes) }
     }

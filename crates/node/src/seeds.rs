@@ -12,7 +12,7 @@ use embedps_protocol::peer::Lane;
 use tokio::sync::Notify;
 
 use crate::inbox::{Inbox, Urgent};
-use crate::peers::Trouble;
+use crate::peers::OutageLog;
 
 /// Longer than a connection and its handshake may take.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -40,7 +40,7 @@ impl Seeds {
 }
 
 async fn serve(seed: Address, wanted: Arc<Notify>, credentials: Credentials, inbox: Inbox) {
-    let mut trouble = Trouble::new(format!("{seed} in --join"));
+    let mut trouble = OutageLog::new(format!("{seed} in --join"));
     loop {
         wanted.notified().await;
         let purpose = Purpose::Peer(Lane::Control);

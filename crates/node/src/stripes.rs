@@ -30,19 +30,19 @@ pub(crate) fn join(connections: impl IntoIterator<Item = (Reader, Writer)>) -> (
 #[derive(Default)]
 pub(crate) struct Calls(Mutex<BTreeMap<u64, Sender<Arrived>>>);
 
-pub(crate) struct Gathering {
+pub(crate) struct JoiningStripes {
     others: Receiver<Arrived>,
     count: usize,
 }
 
 impl Calls {
     /// For the first connection, before it is answered.
-    pub(crate) fn begin(&self, first: Stripe) -> Gathering {
+    pub(crate) fn begin(&self, first: Stripe) -> JoiningStripes {
         let (count, mut calls) = (first.of.max(1).into(), self.calls());
         let (sender, others) = channel(count);
         calls.retain(|_, it| !it.is_closed());
         calls.insert(first.call, sender);
-        Gathering { others, count }
+        JoiningStripes { others, count }
     }
 
     /// For any other. It is closed if nobody waits for it.
@@ -57,7 +57,7 @@ impl Calls {
     }
 }
 
-impl Gathering {
+impl JoiningStripes {
     pub(crate) async fn finish(mut self, first: (Reader, Writer)) -> Result<(Reader, Writer), Error> {
         let mut all = BTreeMap::from([(0, first)]);
         while all.len() < self.count {

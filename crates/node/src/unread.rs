@@ -21,7 +21,7 @@ pub(crate) struct Unread {
 }
 
 /// One connection's. It must be dropped before the socket is closed.
-pub(crate) struct Share<'a> {
+pub(crate) struct ReceiveShare<'a> {
     all: &'a Unread,
     id: ConnectionId,
     socket: SendQueue,
@@ -33,7 +33,7 @@ impl Unread {
         Self { bound_bytes, share_bytes: bound_bytes.into(), sockets: Mutex::default() }
     }
 
-    pub(crate) fn open(&self, id: ConnectionId, socket: SendQueue) -> Share<'_> {
+    pub(crate) fn open(&self, id: ConnectionId, socket: SendQueue) -> ReceiveShare<'_> {
         let mut sockets = self.sockets();
         sockets.insert(id, socket);
         let share_bytes = self.bound_bytes / sockets.len().next_power_of_two();
@@ -43,7 +43,7 @@ impl Unread {
         } else {
             socket.limit_unread(self.share_bytes.load(Relaxed));
         }
-        Share { all: self, id, socket, unchecked_bytes: 0 }
+        ReceiveShare { all: self, id, socket, unchecked_bytes: 0 }
     }
 
     fn sockets(&self) -> MutexGuard<'_, BTreeMap<ConnectionId, SendQueue>> {
@@ -51,7 +51,7 @@ impl Unread {
     }
 }
 
-impl Share<'_> {
+impl ReceiveShare<'_> {
     pub(crate) fn note_read(&mut self, bytes: usize) {
         self.unchecked_bytes += bytes;
         if self.unchecked_bytes >= CHECKED_BYTES {
@@ -61,7 +61,7 @@ impl Share<'_> {
     }
 }
 
-impl Drop for Share<'_> {
+impl Drop for ReceiveShare<'_> {
     /// The shares rise only well after they have fallen, so that one client's coming and going does not visit all sockets each time.
     fn drop(&mut self) {
         let mut sockets = self.all.sockets();

@@ -46,7 +46,7 @@ pub use machine::lineage_in;
 pub use node::Node;
 pub use push::screening::Screened;
 pub use read::{
-    Entry, LineLimits, MeasuredPull, Notice, PermittedPull, Prospects, PullLine, Puller, ReadPermit,
+    LineLimits, MeasuredPull, Notice, PermittedPull, Prospects, PullLine, Puller, QueueOutcome, ReadPermit,
     TURN_COST_BYTES, Undelivered,
 };
 pub use split::SplitJob;

@@ -1,6 +1,6 @@
 //! Counts the memory of rows before it is taken. A committed entry cannot be refused, and every replica takes it at once.
 //!
-//! So a leader logs a push only into [`Room`] that the voters have given it. Each node hands out half of what is free
+//! So a leader logs a push only into [`MemoryPromise`] that the voters have given it. Each node hands out half of what is free
 //! as equal **shares**, which need no asking, and against which every ID counts as a new row. A push beyond that is
 //! **weighed**: its IDs are looked up. If it needs more than the share even so, the leader says what it [`Want`]s,
 //! and each node promises that from the other half, or declines. Nobody waits for a promise to end, so there is no deadlock.
@@ -21,7 +21,7 @@
 use std::collections::VecDeque;
 
 use embedps_protocol::Time;
-use embedps_protocol::peer::{Room, Want};
+use embedps_protocol::peer::{MemoryPromise, Want};
 use embedps_table::Spools;
 
 use crate::Limits;
@@ -163,7 +163,7 @@ pub(crate) struct Promise {
     want: Option<Want>,
     /// The size that the rows may reach. So the promise is used up as they grow, and nothing counts twice.
     row_bytes: u64,
-    room: Room,
+    room: MemoryPromise,
 }
 
 impl Promise {
@@ -196,7 +196,7 @@ impl Promise {
         true
     }
 
-    pub(crate) fn room(&self) -> Room {
+    pub(crate) fn room(&self) -> MemoryPromise {
         self.room
     }
 }
@@ -224,7 +224,7 @@ impl Charges {
     }
 
     /// Whether so much more fits into a share, besides the entries that it has not counted.
-    pub(crate) fn fit(&self, room: Room, bytes: u64) -> bool {
+    pub(crate) fn fit(&self, room: MemoryPromise, bytes: u64) -> bool {
         self.after(room.index).saturating_add(bytes) <= room.bytes
     }
 
@@ -243,7 +243,7 @@ mod tests {
     fn a_share_must_hold_all_that_came_after_its_measure() {
         let mut charges = Charges::default();
         (1..=200).for_each(|index| charges.add(index / 2, index, 10));
-        let fits = |index, bytes| charges.fit(Room { index, bytes, answer: None }, 5);
+        let fits = |index, bytes| charges.fit(MemoryPromise { index, bytes, answer: None }, 5);
         assert!(fits(200, 5) && !fits(200, 4));
         assert!(fits(195, 55) && !fits(195, 54));
         assert!(fits(0, 2005) && !fits(0, 2004));

@@ -15,7 +15,7 @@ use embedps_protocol::{Position, Time};
 use embedps_table::{Cursor, TableSet};
 
 use crate::machine::Machine;
-use crate::transfer::{Checkpoints, Copy, Intake, Load};
+use crate::transfer::{Checkpoints, Copy, Load, PiecesInFlight};
 
 pub(crate) enum Stage {
     Invited {
@@ -30,11 +30,11 @@ pub(crate) enum Stage {
     Joined {
         started_at: Position,
     },
-    Gone(Fate),
+    Gone(EndReason),
 }
 
 impl Stage {
-    pub(crate) fn intake_mut(&mut self) -> Option<&mut Intake> {
+    pub(crate) fn intake_mut(&mut self) -> Option<&mut PiecesInFlight> {
         match self {
             Self::Loading(load) => Some(load.intake_mut()),
             Self::Copying(copy) => copy.intake_mut(),
@@ -80,7 +80,7 @@ impl Stage {
     pub(crate) fn progress(&self, tables: &TableSet) -> Option<f32> {
         let next = match self {
             Self::Loading(load) => load.intake().next(),
-            Self::Copying(copy) => copy.intake().map_or(Cursor::START, Intake::next),
+            Self::Copying(copy) => copy.intake().map_or(Cursor::START, PiecesInFlight::next),
             Self::Invited { .. } => Cursor::START,
             _ => return None,
         };
@@ -91,7 +91,7 @@ impl Stage {
 
 /// Why a replica ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Fate {
+pub(crate) enum EndReason {
     /// A majority of the full count holds all that is in its files.
     Removed,
     /// What is left on the disk may still be the best there is.

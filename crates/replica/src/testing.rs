@@ -18,7 +18,7 @@ use crate::link::Links;
 use crate::machine::{Applied, Host, Machine, State};
 use crate::memory::Memory;
 use crate::storage::Journal;
-use crate::view::{Peer, Peers, Standing, View};
+use crate::view::{Peer, Peers, Presence, View};
 
 pub(crate) const SHARD: ShardId = ShardId(0);
 pub(crate) const TABLE: TableId = TableId(1);
@@ -123,7 +123,7 @@ impl Scene {
     /// That replica has just said that it is in the group, and can write.
     pub(crate) fn hear(&mut self, id: u64) -> &mut Peer {
         let peer = self.peers.meet(ReplicaId(id), &member(id).node);
-        (peer.heard, peer.standing, peer.prospects.can_write) = (Some(self.env.now), Standing::InGroup, true);
+        (peer.heard, peer.standing, peer.prospects.can_write) = (Some(self.env.now), Presence::InGroup, true);
         peer
     }
 

@@ -19,9 +19,9 @@ pub struct RowWorker {
 }
 
 /// A job that has begun. Each stripe must be visited by the jobs in the order in which they began.
-pub struct BegunJob(Rest);
+pub struct BegunJob(RemainingWork);
 
-enum Rest {
+enum RemainingWork {
     Apply(Ticket, Pass<Bytes>),
     Gather(Ticket, Pass<Bytes>),
     Cut(Ticket, Box<Mutex<Cutting>>),
@@ -42,43 +42,47 @@ impl BegunJob {
     /// A bit for each stripe that it has yet to visit.
     pub fn unvisited(&self) -> u32 {
         match &self.0 {
-            Rest::Apply(_, pass) | Rest::Gather(_, pass) => pass.unvisited(),
-            Rest::Cut(_, cutting) => lock(cutting).unvisited(),
-            Rest::Nothing(_) => 0,
+            RemainingWork::Apply(_, pass) | RemainingWork::Gather(_, pass) => pass.unvisited(),
+            RemainingWork::Cut(_, cutting) => lock(cutting).unvisited(),
+            RemainingWork::Nothing(_) => 0,
         }
     }
 
     /// Those of them that it should visit next.
     pub fn next_stripes(&self) -> u32 {
-        if let Rest::Cut(_, cutting) = &self.0 { lock(cutting).next_stripes() } else { self.unvisited() }
+        if let RemainingWork::Cut(_, cutting) = &self.0 {
+            lock(cutting).next_stripes()
+        } else {
+            self.unvisited()
+        }
     }
 
     /// Whether it can visit several at once. Any call on another waits while it visits one.
     pub fn visits_side_by_side(&self) -> bool {
-        !matches!(self.0, Rest::Cut(..))
+        !matches!(self.0, RemainingWork::Cut(..))
     }
 
     /// Does its work in one of those.
     pub fn visit(&self, stripe: usize) {
         match &self.0 {
-            Rest::Apply(_, pass) | Rest::Gather(_, pass) => pass.visit(stripe),
-            Rest::Cut(_, cutting) => lock(cutting).visit(stripe),
-            Rest::Nothing(_) => {}
+            RemainingWork::Apply(_, pass) | RemainingWork::Gather(_, pass) => pass.visit(stripe),
+            RemainingWork::Cut(_, cutting) => lock(cutting).visit(stripe),
+            RemainingWork::Nothing(_) => {}
         }
     }
 
     /// Does what is left. Its result, if it has one, goes to [`crate::Node::handle_rows`], after those of earlier jobs.
     pub fn finish(self) -> Option<(Ticket, RowResult)> {
         match self.0 {
-            Rest::Apply(ticket, pass) => {
+            RemainingWork::Apply(ticket, pass) => {
                 pass.finish();
                 Some((ticket, RowResult::Applied))
             }
-            Rest::Gather(ticket, pass) => Some((ticket, RowResult::Gathered(pass.finish()))),
-            Rest::Cut(ticket, cutting) => {
+            RemainingWork::Gather(ticket, pass) => Some((ticket, RowResult::Gathered(pass.finish()))),
+            RemainingWork::Cut(ticket, cutting) => {
                 Some((ticket, RowResult::Cut(cutting.into_inner().expect("no work on rows panics").finish())))
             }
-            Rest::Nothing(result) => result,
+            RemainingWork::Nothing(result) => result,
         }
     }
 }
@@ -124,13 +128,16 @@ impl RowWorker {
         let rows = &mut self.rows;
         let result = match job {
             RowJob::Apply { ticket, index, batch } => {
-                return BegunJob(Rest::Apply(ticket, rows.begin_apply(index, batch)));
+                return BegunJob(RemainingWork::Apply(ticket, rows.begin_apply(index, batch)));
             }
             RowJob::Gather { ticket, keys } => {
-                return BegunJob(Rest::Gather(ticket, rows.begin_gather(keys)));
+                return BegunJob(RemainingWork::Gather(ticket, rows.begin_gather(keys)));
             }
             RowJob::Cut { ticket, from, stamp, max_bytes } => {
-                return BegunJob(Rest::Cut(ticket, Box::new(rows.begin_cut(from, stamp, max_bytes).into())));
+                return BegunJob(RemainingWork::Cut(
+                    ticket,
+                    Box::new(rows.begin_cut(from, stamp, max_bytes).into()),
+                ));
             }
             RowJob::Reset { seed, portion, whole } => {
                 let empty = if whole { Rows::new(seed) } else { Rows::hollow(seed) };
@@ -218,6 +225,6 @@ impl RowWorker {
                 ))
             }
         };
-        BegunJob(Rest::Nothing(result))
+        BegunJob(RemainingWork::Nothing(result))
     }
 }

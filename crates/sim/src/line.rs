@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embedps_protocol::{Answer, Decline, Op, Request, Response, Time};
-use embedps_replica::{ConnectionId, Entry, LineLimits, MeasuredPull, Notice, PullLine, Puller, Undelivered};
+use embedps_replica::{
+    ConnectionId, LineLimits, MeasuredPull, Notice, PullLine, Puller, QueueOutcome, Undelivered,
+};
 use embedps_table::TableSet;
 
 use crate::permits::Permits;
@@ -64,9 +66,9 @@ impl Line {
         let puller = Puller { connection: from, is_reader: false, takes_notices: self.link.takes_notices };
         let id = request.id;
         match line.enter(now, puller, vec![(request, bytes)]) {
-            Entry::Admitted(pulls) => self.admit(from, pulls),
-            Entry::Queued => {}
-            Entry::Full(_) => self.responses.push((from, Response::bare(id, Err(Decline::Busy)))),
+            QueueOutcome::Admitted(pulls) => self.admit(from, pulls),
+            QueueOutcome::Queued => {}
+            QueueOutcome::Full(_) => self.responses.push((from, Response::bare(id, Err(Decline::Busy)))),
         }
         None
     }

@@ -71,14 +71,14 @@ pub struct Changes {
 #[derive(Default)]
 pub(crate) struct ChangeLog {
     /// Those that have been asked about.
-    tables: BTreeMap<TableId, Kept>,
+    tables: BTreeMap<TableId, TableLog>,
     /// The table of each run, oldest first.
     order: VecDeque<TableId>,
     bytes: usize,
     max_bytes: usize,
 }
 
-struct Kept {
+struct TableLog {
     /// The first entry from which all of the table's changes are here.
     from: u64,
     runs: VecDeque<Run>,
@@ -159,7 +159,7 @@ impl ChangeLog {
     /// The entry at `index` may have changed the rows of these IDs.
     pub(crate) fn note(&mut self, index: u64, table: TableId, ids: &[[u8; 8]]) {
         let kept = self.tables.get_mut(&table).filter(|kept| index >= kept.from && !ids.is_empty());
-        let Some(Kept { runs, .. }) = kept else { return };
+        let Some(TableLog { runs, .. }) = kept else { return };
         self.bytes += Run::cost_bytes(ids.len());
         // Evictions are noted late.
         let is_last = runs.back().is_none_or(|last| last.index <= index);
@@ -220,7 +220,8 @@ impl ChangeLog {
     ///
     /// `stamp` is the index of the last entry that was applied to `rows`.
     pub(crate) fn page(&mut self, query: &ChangeQuery, stamp: u64, rows: &Whole) -> Option<ChangePage> {
-        let kept = self.tables.entry(query.table).or_insert(Kept { from: stamp + 1, runs: VecDeque::new() });
+        let kept =
+            self.tables.entry(query.table).or_insert(TableLog { from: stamp + 1, runs: VecDeque::new() });
         let level = Bookmark { index: stamp + 1, passed: 0, scan_from: Some(0) };
         let after = query.after.unwrap_or(level);
         if after.index < kept.from || after.index > level.index {
@@ -260,7 +261,7 @@ fn trim<T>(list: &mut VecDeque<T>) {
     }
 }
 
-impl Kept {
+impl TableLog {
     /// At most `max_ids`, and where the rest begins if there is any.
     fn ids_after(&self, after: Bookmark, max_ids: usize) -> (Vec<u64>, Option<Bookmark>) {
         let first = self.runs.partition_point(|run| run.index < after.index);

@@ -34,10 +34,10 @@ struct Stack {
     blocks: [Cell<*mut u8>; KEPT_BLOCKS],
 }
 
-struct Kept([Stack; SIZES]);
+struct ThreadCache([Stack; SIZES]);
 
 thread_local! {
-    static KEPT: Kept = const { Kept([const { Stack::new() }; SIZES]) };
+    static KEPT: ThreadCache = const { ThreadCache([const { Stack::new() }; SIZES]) };
 }
 
 impl Stack {
@@ -60,7 +60,7 @@ impl Stack {
     }
 }
 
-impl Drop for Kept {
+impl Drop for ThreadCache {
     fn drop(&mut self) {
         for (size, stack) in self.0.iter().enumerate() {
             while let Some(block) = stack.pop() {

@@ -10,14 +10,14 @@ use embedps_protocol::{Op, ShardId, Time};
 use super::backoff::Backoff;
 use super::budget::Retry;
 use super::context::{Attempt, Context, Topic};
-use super::routes::Way;
+use super::routes::PathToLeader;
 
 pub(super) struct Asking {
     pub shard: ShardId,
     pub started: Time,
     pub attempt: Attempt,
     /// The node, its connection, and when the request was sent.
-    sent: Option<(Way, u32, Time)>,
+    sent: Option<(PathToLeader, u32, Time)>,
     failures: u32,
     backoff: Backoff,
 }

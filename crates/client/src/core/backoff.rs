@@ -66,7 +66,7 @@ impl Context {
 
     /// A request that had been declined has been served.
     pub(super) fn note_recovery(&mut self) {
-        if self.budget.earn_repairs() {
+        if self.budget.repay_retries() {
             self.wake_all();
         }
     }

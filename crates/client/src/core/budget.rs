@@ -18,7 +18,7 @@ use crate::Limits;
 
 /// All amounts are in requests for rows. A question is much smaller, but may take a new connection.
 const QUESTION_PRICE: f64 = 0.25;
-const MAX_REPAIRS: f64 = 16.0;
+const MAX_RETRY_DEBT: f64 = 16.0;
 const EARNED_BY_PROMPT_ANSWER: f64 = 2.0;
 /// Beyond the hedges, there is room to go round silent nodes with a whole pull, and with at least so many parts.
 const MIN_ROOM_AROUND_SILENCE: f64 = 16.0;
@@ -45,9 +45,9 @@ pub(super) enum Retry {
 }
 
 #[derive(Default)]
-pub(super) struct Budget {
-    bets: f64,
-    repairs: f64,
+pub(super) struct RetryBudget {
+    hedge_debt: f64,
+    retry_debt: f64,
     widest_pull_parts: f64,
     /// By how much the least room for bets is cut, from 0 to 1.
     crowding: f64,
@@ -57,9 +57,9 @@ pub(super) struct Budget {
     next_trickle: [Time; 4],
 }
 
-impl Budget {
+impl RetryBudget {
     pub(super) fn pull_began(&mut self, parts: usize, limits: &Limits) {
-        self.bets = (self.bets - parts as f64 * limits.hedge_share).max(0.0);
+        self.hedge_debt = (self.hedge_debt - parts as f64 * limits.hedge_share).max(0.0);
         self.widest_pull_parts = self.widest_pull_parts.max(parts as f64);
     }
 
@@ -75,12 +75,12 @@ impl Budget {
             return false;
         }
         self.last_prompt_answer = Some(now);
-        self.earn_repairs()
+        self.repay_retries()
     }
 
     /// Says whether a resend has been waiting for that.
-    pub(super) fn earn_repairs(&mut self) -> bool {
-        self.repairs = (self.repairs - EARNED_BY_PROMPT_ANSWER).max(0.0);
+    pub(super) fn repay_retries(&mut self) -> bool {
+        self.retry_debt = (self.retry_debt - EARNED_BY_PROMPT_ANSWER).max(0.0);
         std::mem::take(&mut self.has_refused_resend)
     }
 
@@ -92,17 +92,19 @@ impl Budget {
     pub(super) fn borrow(&mut self, retry: Retry, limits: &Limits) -> bool {
         let share = 1.0 - self.crowding;
         let hedges =
-            (limits.hedge_burst * share).max(self.widest_pull_parts * HEDGED_SHARE_OF_PULL) - self.repairs;
+            (limits.hedge_burst * share).max(self.widest_pull_parts * HEDGED_SHARE_OF_PULL) - self.retry_debt;
         let (debt, price, limit) = match retry {
-            Retry::Hedge => (&mut self.bets, 1.0, hedges),
+            Retry::Hedge => (&mut self.hedge_debt, 1.0, hedges),
             Retry::AroundSilence => {
                 // Under overload a crowd finds every node silent, so it gets little more than one whole pull.
                 let beyond_pull = hedges.min(hedges * share);
                 let pull = self.widest_pull_parts.max(MIN_ROOM_AROUND_SILENCE * share);
-                (&mut self.bets, 1.0, beyond_pull + pull)
+                (&mut self.hedge_debt, 1.0, beyond_pull + pull)
             }
-            Retry::Resend => (&mut self.repairs, 1.0, MAX_REPAIRS),
-            Retry::Declined | Retry::Probe | Retry::Map => (&mut self.repairs, QUESTION_PRICE, MAX_REPAIRS),
+            Retry::Resend => (&mut self.retry_debt, 1.0, MAX_RETRY_DEBT),
+            Retry::Declined | Retry::Probe | Retry::Map => {
+                (&mut self.retry_debt, QUESTION_PRICE, MAX_RETRY_DEBT)
+            }
         };
         let fits = *debt + price <= limit;
         *debt += if fits { price } else { 0.0 };
@@ -131,13 +133,13 @@ impl Budget {
 mod tests {
     use super::*;
 
-    fn exhaust(budget: &mut Budget, retry: Retry) -> usize {
+    fn exhaust(budget: &mut RetryBudget, retry: Retry) -> usize {
         (0..).take_while(|_| budget.borrow(retry, &Limits::default())).count()
     }
 
     #[test]
     fn hedges_leave_room_to_go_round_a_silent_node_and_only_first_tries_earn_them_back() {
-        let (mut budget, limits) = (Budget::default(), Limits::default());
+        let (mut budget, limits) = (RetryBudget::default(), Limits::default());
         budget.pull_began(512, &limits);
         assert_eq!(
             (exhaust(&mut budget, Retry::Hedge), exhaust(&mut budget, Retry::AroundSilence)),
@@ -151,7 +153,7 @@ mod tests {
 
     #[test]
     fn repairs_crowd_out_hedges_and_only_prompt_answers_earn_them_back() {
-        let (mut budget, limits) = (Budget::default(), Limits::default());
+        let (mut budget, limits) = (RetryBudget::default(), Limits::default());
         assert_eq!((exhaust(&mut budget, Retry::Probe), exhaust(&mut budget, Retry::Hedge)), (64, 0));
         budget.pull_began(100, &limits);
         budget.answered(Time::default(), 2 * limits.prompt, &limits);

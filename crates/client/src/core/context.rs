@@ -8,12 +8,12 @@ use embedps_protocol::{Address, Epoch, Op, Request, ShardId, Time};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use super::budget::{Budget, Retry};
+use super::budget::{Retry, RetryBudget};
 use super::crowd::Crowd;
-use super::entry::Entries;
+use super::entry::EntryNodes;
 use super::map::MapState;
 use super::nodes::Nodes;
-use super::routes::{Route, Way};
+use super::routes::{PathToLeader, Route};
 use super::{CallId, Output, Stats};
 use crate::plan::Payload;
 use crate::{Limits, QuickMap};
@@ -32,8 +32,8 @@ pub(super) struct Context {
     pub map: MapState,
     pub nodes: Nodes,
     pub routes: QuickMap<ShardId, Route>,
-    pub entries: Entries,
-    pub budget: Budget,
+    pub entries: EntryNodes,
+    pub budget: RetryBudget,
     pub crowd: Crowd,
     /// Makes clients differ in a choice that each keeps to.
     pub salt: u64,
@@ -56,8 +56,8 @@ impl Context {
             map: MapState::new(seeds),
             nodes: Nodes::default(),
             routes: QuickMap::default(),
-            entries: Entries::new(seed),
-            budget: Budget::default(),
+            entries: EntryNodes::new(seed),
+            budget: RetryBudget::default(),
             crowd: Crowd::default(),
             salt: embedps_table::mix(seed),
             has_met_older_node: false,
@@ -82,14 +82,14 @@ impl Context {
         self.outputs.push(Output::Send(to.clone(), request));
     }
 
-    pub(super) fn send_to_leader(&mut self, way: &Way, topic: Topic, attempt: Attempt, op: Op) {
+    pub(super) fn send_to_leader(&mut self, way: &PathToLeader, topic: Topic, attempt: Attempt, op: Op) {
         let request = self.request(way.relay.is_some(), topic.request_id(attempt), op);
         self.outputs.push(Output::Send(way.first_stop().clone(), request));
     }
 
     pub(super) fn send_push(
         &mut self,
-        way: &Way,
+        way: &PathToLeader,
         topic: Topic,
         attempt: Attempt,
         batch: &Payload,

@@ -25,7 +25,7 @@ const COST_NOISE: f64 = 1.5;
 /// After so many, a client takes itself to be alone. Others' relayed pushes come in batches, so a few prove nothing.
 const LONE_PARTS: u32 = 16;
 
-pub(super) struct Entries {
+pub(super) struct EntryNodes {
     rng: Xoshiro256PlusPlus,
     map_version: Option<u64>,
     sets: Vec<Set>,
@@ -58,7 +58,7 @@ pub(super) struct Message {
     pub bytes: usize,
 }
 
-impl Entries {
+impl EntryNodes {
     pub(super) fn new(seed: u64) -> Self {
         let rng = Xoshiro256PlusPlus::seed_from_u64(!seed);
         Self {
@@ -213,8 +213,8 @@ mod tests {
     use super::*;
     use crate::core::tests::map;
 
-    fn entries(shards: u32) -> Entries {
-        let mut entries = Entries::new(1);
+    fn entries(shards: u32) -> EntryNodes {
+        let mut entries = EntryNodes::new(1);
         entries.follow(&map(shards));
         entries
     }
@@ -224,7 +224,7 @@ mod tests {
     }
 
     /// Whether a push to three leaders is relayed.
-    fn is_relayed(entries: &mut Entries, bytes: usize, limits: &Limits) -> bool {
+    fn is_relayed(entries: &mut EntryNodes, bytes: usize, limits: &Limits) -> bool {
         let led = parts(3, bytes).zip(["a", "b", "c"]);
         let parts: Vec<_> = led.map(|((shard, bytes), node)| (shard, bytes, Some(node.into()))).collect();
         !entries.for_push(&parts, limits, |_, _| Some(1.0)).is_empty()

@@ -16,7 +16,6 @@ mod latency;
 mod map;
 mod nodes;
 mod overdue;
-mod pace;
 mod pull;
 mod push;
 mod recovered;
@@ -28,6 +27,7 @@ mod tables;
 #[cfg(test)]
 pub(crate) mod tests;
 mod window;
+mod window_limit;
 mod writer;
 mod writer_calls;
 

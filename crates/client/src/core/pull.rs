@@ -54,7 +54,7 @@ const UNVERIFIED: &str = "it has changed its leader too often since this client'
 #[derive(Default)]
 pub(super) struct Pulls {
     calls: BTreeMap<CallId, Call>,
-    held: BTreeMap<CallId, held::Held>,
+    held: BTreeMap<CallId, held::HeldPull>,
     parts: BTreeMap<u64, Part>,
     /// For a shard that is failing, a part that outlives its call, cut down to one key, to notice the recovery.
     canaries: BTreeMap<ShardId, u64>,
@@ -109,7 +109,7 @@ struct Part {
     /// Its timeout, if that [begins anew](PullPlan::waits_in_line) with each notice.
     renewed_timeout: Option<Duration>,
     /// Sent and not answered, oldest first.
-    copies: Vec<Sent>,
+    copies: Vec<SentCopy>,
     first_asked: Option<Address>,
     attempts: Attempt,
     /// A copy has been declined since the last was sent, so the next is no bet.
@@ -128,7 +128,7 @@ struct Part {
 }
 
 #[derive(Clone)]
-struct Sent {
+struct SentCopy {
     node: Address,
     connection: u32,
     serial: u64,
@@ -511,7 +511,7 @@ impl Part {
         }
     }
 
-    fn forget_copy(&mut self, cx: &mut Context, at: usize) -> Sent {
+    fn forget_copy(&mut self, cx: &mut Context, at: usize) -> SentCopy {
         let copy = self.copies.remove(at);
         copy.cancel_if_queued(cx);
         if self.is_timed {
@@ -545,7 +545,8 @@ impl Part {
         }
         // The copies that may still be answered soon.
         let lost_after = cx.limits.resend.max(4 * late_after);
-        let is_live = |copy: &&Sent| now < copy.at + lost_after && !cx.is_silent(&copy.node, shard, patience);
+        let is_live =
+            |copy: &&SentCopy| now < copy.at + lost_after && !cx.is_silent(&copy.node, shard, patience);
         let live: Vec<_> =
             self.copies.iter().filter(is_live).map(|copy| (copy.node.clone(), copy.at)).collect();
         let late_at = live.last().map(|(_, at)| *at + late_after);
@@ -626,7 +627,7 @@ impl Part {
         if self.is_timed {
             cx.nodes.pull_sent(&node);
         }
-        self.copies.push(Sent {
+        self.copies.push(SentCopy {
             connection: cx.nodes.connection(&node),
             node,
             serial,

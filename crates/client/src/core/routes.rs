@@ -55,7 +55,7 @@ struct Heir {
 }
 
 /// How a request gets to a leader.
-pub(super) struct Way {
+pub(super) struct PathToLeader {
     pub leader: LeaderHint,
     /// The entry node, which is asked to pass it on. That may be the leader too.
     pub relay: Option<Address>,
@@ -81,7 +81,7 @@ impl Route {
     }
 }
 
-impl Way {
+impl PathToLeader {
     pub(super) fn first_stop(&self) -> &Address {
         self.relay.as_ref().unwrap_or(&self.leader.node)
     }
@@ -120,7 +120,7 @@ impl Context {
         if let Err(Decline::Outdated(claim, fate)) = &response.result {
             self.retire_claim(shard, claim, *fate);
         }
-        let is_forsaken = self.is_leader_forsaken(shard, from);
+        let is_hint_stale = self.leader_hint_is_stale(shard, from);
         let (now, soonest, route) = (self.now, self.limits.max_backoff, self.route(shard));
         let before = route.leader.clone();
         if matches!(response.result, Ok(Answer::Saved { .. })) {
@@ -145,7 +145,7 @@ impl Context {
         if let Some(hint) = &response.leader
             && !matches!(response.result, Err(Decline::WrongCluster(_)))
             && route.leader.as_ref().is_none_or(|known| {
-                known.term < hint.term || is_forsaken || (known.node == *from && hint.node == *from)
+                known.term < hint.term || is_hint_stale || (known.node == *from && hint.node == *from)
             })
         {
             route.leader = Some(hint.clone());
@@ -189,7 +189,7 @@ impl Context {
     }
 
     /// Whether the known leader is silent, and no node but `from` has lately named it.
-    fn is_leader_forsaken(&self, shard: ShardId, from: &Address) -> bool {
+    fn leader_hint_is_stale(&self, shard: ShardId, from: &Address) -> bool {
         let is_witness = |(node, at): &(Address, Time)| node != from && self.now - *at < self.limits.resend;
         self.routes.get(&shard).is_some_and(|route| {
             route
@@ -235,11 +235,11 @@ impl Context {
     /// A leader that has died is replaced within a second. If no connection to one can be had for longer, while a member
     /// still names it, only the way from here is broken, and that member becomes the entry node. Silence on a connection
     /// that stands is not enough: behind a slow link or a busy node, another way only adds copies.
-    pub(super) fn way_to_leader(&mut self, shard: ShardId) -> Option<Way> {
+    pub(super) fn way_to_leader(&mut self, shard: ShardId) -> Option<PathToLeader> {
         let leader = self.route(shard).leader.clone()?;
         if !self.is_silent(&leader.node, shard, self.leader_patience()) {
             self.route(shard).lost_since = None;
-            return Some(Way { leader, relay: None });
+            return Some(PathToLeader { leader, relay: None });
         }
         self.nodes.failure(&leader.node)?;
         let silent_since = self.nodes.silent_since(&leader.node).unwrap_or(self.now);
@@ -249,7 +249,7 @@ impl Context {
         if named_at < lost_since + patience || self.is_silent(&member, shard, patience) {
             return None;
         }
-        Some(Way { leader, relay: Some(member) })
+        Some(PathToLeader { leader, relay: Some(member) })
     }
 
     /// Whether a node is taken for the shard's leader, and has neither denied that nor fallen silent.

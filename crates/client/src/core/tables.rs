@@ -13,8 +13,8 @@ use std::sync::Arc;
 use embedps_protocol::{Answer, Decline, KeyedEdit, Level, Op, RestoreStep, ShardId, Time};
 use embedps_table::{Rate, Table, TableEdit, TableId, TableSet, TableSpec};
 
-use self::copies::{Copies, Fate};
-use self::spread::Spread;
+use self::copies::{ChangeOutcome, Copies};
+use self::spread::LookupBalancer;
 use super::asking::Asking;
 use super::context::{Attempt, Context, Task, Topic};
 use super::{CallId, Output};
@@ -117,7 +117,7 @@ struct Call {
     stage: Stage,
     deadline: Time,
     asking: Asking,
-    spread: Spread,
+    spread: LookupBalancer,
     /// Of the last change that it has sent.
     copies: Copies,
     /// That of its requests. It falls each time that the cluster refuses one for its level.
@@ -135,8 +135,10 @@ impl TableCalls {
         let is_unkeyed = matches!(&stage, Stage::Edit(it) if self.unkeyed_swaps.contains(&it.key));
         let level = if is_unkeyed { Level::FIRST } else { Level::THIRD };
         let spread = match what {
-            TableCall::Create(..) | TableCall::CreateMissing(_) | TableCall::Open(_) => Spread::Untried,
-            _ => Spread::Over,
+            TableCall::Create(..) | TableCall::CreateMissing(_) | TableCall::Open(_) => {
+                LookupBalancer::Untried
+            }
+            _ => LookupBalancer::Over,
         };
         self.calls
             .insert(id, Call { what, stage, deadline, asking, spread, copies, level, created_version: 0 });
@@ -173,7 +175,7 @@ impl TableCalls {
     ) {
         let Some(call) = self.calls.get_mut(&id) else { return };
         cx.wake(Task::Table(id));
-        call.spread = Spread::Over;
+        call.spread = LookupBalancer::Over;
         if attempt == spread::ATTEMPT && !matches!(result, Ok(Answer::WorkerMap(_))) {
             return;
         }
@@ -212,8 +214,8 @@ impl TableCalls {
                         let shows =
                             table.rate != old.rate && self.in_doubt.get(&old.id) != Some(&old.version);
                         match call.copies.fate(Some(table.version), shows) {
-                            Fate::Ignored if !shows => call.decide(cx, &self.in_doubt),
-                            Fate::Unknown => Break(Err(overtaken())),
+                            ChangeOutcome::Ignored if !shows => call.decide(cx, &self.in_doubt),
+                            ChangeOutcome::Unknown => Break(Err(overtaken())),
                             _ => Break(Ok(adopt(cx, table))),
                         }
                     }
@@ -294,9 +296,9 @@ impl Call {
             // Nobody can undo a drop, so the map tells all that matters of it.
             TableEdit::Drop => {
                 if shows {
-                    Fate::Applied
+                    ChangeOutcome::Applied
                 } else {
-                    Fate::Ignored
+                    ChangeOutcome::Ignored
                 }
             }
             // A rival's swap shows too, and only the answer to a request with the key tells the two apart.
@@ -304,9 +306,9 @@ impl Call {
             _ => self.copies.fate(now.as_ref().map(|it| it.version), shows),
         };
         match fate {
-            Fate::Ignored => Ok(Vec::new()),
-            Fate::Unknown => Err(overtaken()),
-            Fate::Applied => {
+            ChangeOutcome::Ignored => Ok(Vec::new()),
+            ChangeOutcome::Unknown => Err(overtaken()),
+            ChangeOutcome::Applied => {
                 let gone = Table { version: known(cx).version, ..old.clone() };
                 Ok(adopt(cx, now.unwrap_or(gone)))
             }

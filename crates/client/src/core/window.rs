@@ -26,9 +26,9 @@ use super::budget::Retry;
 use super::context::{Attempt, Context, Task, Topic};
 use super::lag::Calls;
 use super::overdue::Overdue;
-use super::pace::Pace;
 use super::recovered::Recovered;
-use super::routes::Way;
+use super::routes::PathToLeader;
+use super::window_limit::WindowLimit;
 use crate::Outcome;
 use crate::plan::Payload;
 
@@ -54,12 +54,12 @@ pub(super) struct Part {
     pub admitted: Time,
     /// How many parts its window had with it.
     pub depth: usize,
-    pub sent: Option<Sent>,
+    pub sent: Option<FirstSend>,
 }
 
 /// A part's first sending.
 #[derive(Clone, Copy)]
-pub(super) struct Sent {
+pub(super) struct FirstSend {
     sequence: u64,
     at: Time,
     /// Every copy carries the claims that the client took before this serial number.
@@ -86,7 +86,7 @@ enum Offer {
 
 /// Where an attempt went.
 struct Flight {
-    way: Way,
+    way: PathToLeader,
     is_detour: bool,
     /// It began with a copy, and has made no progress. If it breaks off too, the next one only tests the way.
     is_repeat: bool,
@@ -101,7 +101,7 @@ pub(super) struct Window {
     /// In order of serial number. Those that were ever sent come first.
     parts: VecDeque<Part>,
     bytes: usize,
-    pace: Pace,
+    limit: WindowLimit,
     /// Since when the oldest part has been the oldest.
     waiting_since: Time,
     /// What has been done about that wait.
@@ -163,8 +163,8 @@ fn joint_offer(parts: &VecDeque<Part>, most: usize, claims_bytes: usize, room_by
 
 impl Flight {
     /// Whether its way is open, and still goes where `now` does.
-    fn is_on_course(&self, cx: &mut Context, shard: ShardId, now: &Way) -> bool {
-        let Way { leader, relay } = &self.way;
+    fn is_on_course(&self, cx: &mut Context, shard: ShardId, now: &PathToLeader) -> bool {
+        let PathToLeader { leader, relay } = &self.way;
         // A way around a leader that is out of reach has only another like it to fall back on.
         let patience = if self.is_detour { cx.limits.resend } else { cx.limits.silence };
         leader.node == now.leader.node
@@ -178,7 +178,7 @@ impl Flight {
 
     /// Whether its relay has long left the oldest part unread, while another has answered every probe. A node with a
     /// growing backlog is never silent, since it keeps answering old requests.
-    fn has_quicker_detour(&self, cx: &Context, now: &Way) -> bool {
+    fn has_quicker_detour(&self, cx: &Context, now: &PathToLeader) -> bool {
         self.overdue.is_unread_for(cx.now, cx.limits.resend / 2)
             && now.relay != self.way.relay
             && !cx.nodes.owes_answer(now.first_stop())
@@ -192,7 +192,7 @@ impl Window {
             session: Session::None,
             parts: VecDeque::new(),
             bytes: 0,
-            pace: Pace::default(),
+            limit: WindowLimit::default(),
             waiting_since: Time::default(),
             has_probed: false,
             enquiries: 0,
@@ -217,8 +217,8 @@ impl Window {
     ///
     /// A child gets the session only if it needs it. An idle one may long have ended, and a child could not say since when.
     pub(super) fn bequeath(&self, shard: ShardId) -> Self {
-        let Self { session, recovered, pace, credit_bytes, .. } = *self;
-        let new = Self { pace, attempt: self.attempt.wrapping_add(1), ..Self::new(shard) };
+        let Self { session, recovered, limit, credit_bytes, .. } = *self;
+        let new = Self { limit, attempt: self.attempt.wrapping_add(1), ..Self::new(shard) };
         match self.parts.front().and_then(|part| part.sent) {
             _ if shard == self.shard => Self { session, recovered, credit_bytes, ..new },
             Some(_) => Self { session, ..new },
@@ -252,7 +252,7 @@ impl Window {
                 || cx.stats.window_bytes >= limits.total_window_bytes as u64)
     }
 
-    /// See [`super::pace`].
+    /// See [`super::window_limit`].
     pub(super) fn is_ahead_of_shard(&mut self, cx: &Context) -> bool {
         let mut awaits_credit = self.busy_since.is_some();
         if let Some(flight) = self.flight_in_reach(cx) {
@@ -261,9 +261,9 @@ impl Window {
             // At that pace, a whole window would outlast the target.
             let is_slow = heard_at >= self.waiting_since + cx.limits.push_target / 16;
             awaits_credit |= is_slow && self.lacks_credit(cx);
-            self.pace.note_queue(cx.now, queue_time, cx.limits.push_target);
+            self.limit.note_queue(cx.now, queue_time, cx.limits.push_target);
         }
-        self.pace.holds_back(self.parts.len(), awaits_credit)
+        self.limit.holds_back(self.parts.len(), awaits_credit)
     }
 
     fn lacks_credit(&self, cx: &Context) -> bool {
@@ -421,7 +421,7 @@ impl Window {
         next.entry.clone().filter(|node| is_smooth && !cx.nodes.is_doubted(node))
     }
 
-    fn send(&mut self, cx: &mut Context, mut way: Way) {
+    fn send(&mut self, cx: &mut Context, mut way: PathToLeader) {
         let (shard, is_detour, is_repeat) = (self.shard, way.relay.is_some(), self.parts[0].sent.is_some());
         if !is_detour && self.in_flight == 0 && self.parts[0].entry.is_none() {
             self.flight.take_if(|flight| flight.way.relay.is_some());
@@ -490,7 +490,7 @@ impl Window {
                         _ => break,
                     }
                     cx.stats.push_resends += u64::from(part.sent.is_some());
-                    let first = Sent { sequence: *next_sequence, at: cx.now, serial: cx.serial() };
+                    let first = FirstSend { sequence: *next_sequence, at: cx.now, serial: cx.serial() };
                     let sequence = part.sent.get_or_insert(first).sequence;
                     *next_sequence = (*next_sequence).max(sequence + 1);
                     let tag = PushTag { session: *id, sequence, answered_below };
@@ -583,7 +583,7 @@ impl Window {
         if let Some(flight) = self.flight.as_mut().filter(|flight| flight.way.first_stop() == node) {
             let wait = if let Ok(Answer::Backlog { wait }) = result { *wait } else { Duration::ZERO };
             flight.overdue.hear(cx, number, wait);
-            self.pace.note_queue(cx.now, wait, cx.limits.push_target);
+            self.limit.note_queue(cx.now, wait, cx.limits.push_target);
             // The followers may know what holds the push up, and a call that times out should say so.
             if self.enquiries > 0 && !cx.crowd.is_large(&cx.limits) {
                 cx.ask_heirs(self.shard, 2 * cx.limits.outage);
@@ -715,7 +715,7 @@ impl Window {
 
     fn take(&mut self, cx: &mut Context, at: usize) -> Part {
         let part = self.parts.remove(at).expect("the caller has found it");
-        self.pace.note_answer(cx.now, cx.now - part.admitted, part.depth, cx.limits.push_target);
+        self.limit.note_answer(cx.now, cx.now - part.admitted, part.depth, cx.limits.push_target);
         self.is_slow = cx.now - part.admitted >= cx.relay_patience();
         self.bytes -= part.cost_bytes();
         cx.stats.window_bytes -= part.cost_bytes() as u64;

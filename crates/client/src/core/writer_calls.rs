@@ -87,12 +87,12 @@ struct Round {
     seen: BTreeMap<ShardId, u64>,
     holders: BTreeSet<Option<u64>>,
     ids: WriterIds,
-    positions: BTreeMap<Arc<str>, BTreeMap<TableId, Spread>>,
+    positions: BTreeMap<Arc<str>, BTreeMap<TableId, ShardsByPosition>>,
 }
 
 /// How many shards have a position of one writer in one table, and which.
 #[derive(Clone, Default)]
-struct Spread {
+struct ShardsByPosition {
     shards: usize,
     positions: BTreeSet<u64>,
 }
@@ -104,7 +104,7 @@ impl Round {
         for writer in page.writers {
             let tables = self.positions.entry(writer.name).or_default();
             for (table, position) in writer.positions {
-                let Spread { shards, positions } = tables.entry(table).or_default();
+                let ShardsByPosition { shards, positions } = tables.entry(table).or_default();
                 *shards += 1;
                 positions.insert(position);
             }
@@ -117,7 +117,7 @@ impl Round {
     /// All the positions that shards have.
     fn known(&self, name: &str, table: TableId) -> BTreeSet<u64> {
         let found = self.positions.get(name).and_then(|tables| tables.get(&table));
-        let Spread { shards, mut positions } = found.cloned().unwrap_or_default();
+        let ShardsByPosition { shards, mut positions } = found.cloned().unwrap_or_default();
         // Also if a call to forget the name has reached only some shards.
         if positions.contains(&Batch::UNKNOWN_POSITION) {
             return [Batch::UNKNOWN_POSITION].into();

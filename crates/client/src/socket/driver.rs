@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::failures::{Callers, Failures};
 use super::home::Home;
-use super::matrices::Rooms;
+use super::matrices::Destinations;
 use super::panics::{Unanswered, catch_panic, error_of};
 use super::{Config, Losses, link};
 use crate::{CallId, Core, Error, Outage, Output, Positions, PullPlan, Pulled, QuickMap, Skip, TableCall};
@@ -76,7 +76,7 @@ pub(super) struct State {
 }
 
 pub(super) enum Waiter {
-    Pull(oneshot::Sender<Result<Pulled, Error>>, Rooms),
+    Pull(oneshot::Sender<Result<Pulled, Error>>, Destinations),
     Push(Unanswered),
     Tables(oneshot::Sender<Result<Vec<Table>, Error>>),
     Writers(oneshot::Sender<Result<Positions, Error>>),
@@ -168,24 +168,27 @@ impl Driver {
     pub(super) fn pull(
         self: &Arc<Self>,
         plan: &PullPlan,
-        rooms: Rooms,
+        destinations: Destinations,
         skip: Skip,
         timeout: Duration,
     ) -> impl Future<Output = Result<Pulled, Error>> + use<> {
-        self.call(|sender| Waiter::Pull(sender, rooms), |core, now| core.pull(now, plan, skip, timeout))
-            .answer()
+        self.call(
+            |sender| Waiter::Pull(sender, destinations),
+            |core, now| core.pull(now, plan, skip, timeout),
+        )
+        .answer()
     }
 
     /// Where the rows of this response go, which have yet to arrive, if their caller has a place for them.
     pub(super) fn landing(&self, response: &Response, bytes: usize) -> Option<Arc<dyn Landing>> {
         let Ok(Answer::Rows(_)) = response.result else { return None };
         let State { core, waiters, .. } = &mut *self.lock();
-        let rooms = |call| match waiters.get(&call)? {
-            Waiter::Pull(_, rooms) if !rooms.is_empty() => Some(rooms),
+        let destinations = |call| match waiters.get(&call)? {
+            Waiter::Pull(_, destinations) if !destinations.is_empty() => Some(destinations),
             _ => None,
         };
-        let (call, shard) = core.begin_landing(response.id, bytes, |call| rooms(call).is_some())?;
-        Some(rooms(call)?[&shard].clone())
+        let (call, shard) = core.begin_landing(response.id, bytes, |call| destinations(call).is_some())?;
+        Some(destinations(call)?[&shard].clone())
     }
 
     /// Passes a pull's error on, unless restores are its cause and the plan can follow them.

@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 
 use super::driver::Driver;
 use super::failures::Seen;
-use super::matrices::Rooms;
+use super::matrices::Destinations;
 use crate::{Error, PullPlan, Pulled, PushPlan, PushReport, Rows, Skip};
 
 /// A pull under way. It goes on until it is dropped, but follows a restore only while it is polled.
@@ -21,7 +21,7 @@ impl Prefetch {
     /// If a restore replaces one of its tables meanwhile, all of it is asked for again.
     pub(super) fn start(driver: Arc<Driver>, mut plan: PullPlan, skip: Skip, timeout: Duration) -> Self {
         plan.follow_restores(&driver.map().tables);
-        let (started, mut pulling) = (Instant::now(), driver.pull(&plan, Rooms::new(), skip, timeout));
+        let (started, mut pulling) = (Instant::now(), driver.pull(&plan, Destinations::new(), skip, timeout));
         Self(Box::pin(async move {
             let left = || timeout.saturating_sub(started.elapsed());
             let pulled = loop {
@@ -32,7 +32,7 @@ impl Prefetch {
                         followed => followed?,
                     },
                 }
-                pulling = driver.pull(&plan, Rooms::new(), skip, left());
+                pulling = driver.pull(&plan, Destinations::new(), skip, left());
             };
             let rows = plan.assemble(pulled);
             if skip == Skip::Nothing && !rows.outages().is_empty() {

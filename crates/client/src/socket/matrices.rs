@@ -1,6 +1,6 @@
 //! Pulls into a caller's matrices, and pushes from them, so that only the kernel copies a row.
 //!
-//! The connections' tasks write into the matrices while the pull is under way. Each shard's pieces are a [`Room`], which
+//! The connections' tasks write into the matrices while the pull is under way. Each shard's pieces are a [`Destination`], which
 //! at most one answer is read into. All rooms are shut before the caller gets its matrices back, and before any other answer is
 //! copied there. So an answer that a hedge has overtaken spoils nothing, however late its bytes come.
 
@@ -30,20 +30,20 @@ pub struct RowMatrix<'a> {
 }
 
 /// What is left to fill of one shard's piece of each matrix.
-pub(super) struct Room(Mutex<VecDeque<&'static mut [u8]>>);
+pub(super) struct Destination(Mutex<VecDeque<&'static mut [u8]>>);
 
-pub(super) type Rooms = BTreeMap<ShardId, Arc<Room>>;
+pub(super) type Destinations = BTreeMap<ShardId, Arc<Destination>>;
 
 /// Shuts the rooms when it is dropped. That waits for at most one system call each.
-struct Open(Rooms);
+struct DestinationsGuard(Destinations);
 
-impl Room {
+impl Destination {
     fn pieces(&self) -> MutexGuard<'_, VecDeque<&'static mut [u8]>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
-impl Landing for Room {
+impl Landing for Destination {
     fn fill(&self, read: &mut dyn FnMut(&mut [u8]) -> usize) -> bool {
         let mut pieces = self.pieces();
         let Some(piece) = pieces.pop_front() else { return false };
@@ -55,7 +55,7 @@ impl Landing for Room {
     }
 }
 
-impl Drop for Open {
+impl Drop for DestinationsGuard {
     fn drop(&mut self) {
         self.0.values().for_each(|room| room.pieces().clear());
     }
@@ -132,9 +132,11 @@ impl Client {
         let mut pulled = loop {
             // SAFETY: `open` takes the pieces back before they are used again, or their borrow ends.
             let lend = |piece: &mut &mut [u8]| unsafe { &mut *std::ptr::from_mut(*piece) };
-            let room =
-                |pieces: &mut Vec<_>| Arc::new(Room(Mutex::new(pieces.iter_mut().map(lend).collect())));
-            let open = Open(pieces.iter_mut().map(|(shard, pieces)| (*shard, room(pieces))).collect());
+            let room = |pieces: &mut Vec<_>| {
+                Arc::new(Destination(Mutex::new(pieces.iter_mut().map(lend).collect())))
+            };
+            let open =
+                DestinationsGuard(pieces.iter_mut().map(|(shard, pieces)| (*shard, room(pieces))).collect());
             match driver.pull(&plan, open.0.clone(), Skip::Nothing, left()).await {
                 Ok(pulled) => break pulled,
                 Err(error) => driver.follow_restores(&mut plan, error, Skip::Nothing, left()).await?,

@@ -11,7 +11,7 @@ use embedps_table::Table;
 use super::Client;
 use super::driver::State;
 use super::edits::countdown;
-use super::matrices::Rooms;
+use super::matrices::Destinations;
 use crate::{Error, PullPlan, Skip};
 
 /// In this time a pull has tried each node of its shard anew.
@@ -32,7 +32,7 @@ impl Client {
             // One for each shard, since the first refusal ends a pull.
             let ask = |id: &u64| {
                 let plan = PullPlan::probe(&map, table, *id)?;
-                Ok(self.driver().pull(&plan, Rooms::new(), Skip::Nothing, left()))
+                Ok(self.driver().pull(&plan, Destinations::new(), Skip::Nothing, left()))
             };
             let mut outages = Vec::new();
             let (began, pulls) = (Instant::now(), ids.iter().map(ask).collect::<Result<Vec<_>, Error>>()?);

@@ -51,9 +51,9 @@ struct Site {
     survey: Cache<survey::Pages>,
 }
 
-type Unwell = (StatusCode, String);
+type Unhealthy = (StatusCode, String);
 
-fn unwell(why: &str) -> Unwell {
+fn unwell(why: &str) -> Unhealthy {
     (StatusCode::SERVICE_UNAVAILABLE, format!("{why}\n"))
 }
 
@@ -118,7 +118,7 @@ async fn answer(stream: TcpStream, credentials: Credentials, routes: Router) {
 }
 
 impl Site {
-    async fn view(&self) -> Result<Arc<View>, Unwell> {
+    async fn view(&self) -> Result<Arc<View>, Unhealthy> {
         let inbox = self.inbox.clone();
         let take = async move {
             tokio::time::timeout(VIEW_TIMEOUT, inbox.view()).await.ok().flatten().map(Arc::new)
@@ -137,22 +137,22 @@ impl Site {
 }
 
 /// Whether the process works. A restart would bring back no peer and empty no disk, so neither counts here.
-async fn health(State(site): State<Arc<Site>>) -> Result<&'static str, Unwell> {
+async fn health(State(site): State<Arc<Site>>) -> Result<&'static str, Unhealthy> {
     site.view().await.map(|_| "ok\n")
 }
 
-async fn ready(State(site): State<Arc<Site>>) -> Result<&'static str, Unwell> {
+async fn ready(State(site): State<Arc<Site>>) -> Result<&'static str, Unhealthy> {
     let view = site.view().await?;
     readiness::judge(&view.report, view.map.as_deref()).map_err(|why| unwell(&why))?;
     Ok("ready\n")
 }
 
-async fn metrics(State(site): State<Arc<Site>>) -> Result<impl IntoResponse, Unwell> {
+async fn metrics(State(site): State<Arc<Site>>) -> Result<impl IntoResponse, Unhealthy> {
     let view = site.view().await?;
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], metrics::text(&view, site.inbox.queued_bytes())))
 }
 
-async fn status(State(site): State<Arc<Site>>, headers: HeaderMap) -> Result<impl IntoResponse, Unwell> {
+async fn status(State(site): State<Arc<Site>>, headers: HeaderMap) -> Result<impl IntoResponse, Unhealthy> {
     let map = site.view().await?.map.clone().ok_or_else(|| unwell(readiness::NO_CLUSTER))?;
     let (life, surveyor) = (survey::life(&map), site.clone());
     let pages = site.survey.get(life, async move { survey::take(&surveyor.admin, map).await }).await;

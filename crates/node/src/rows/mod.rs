@@ -1,4 +1,4 @@
-//! Runs each shard's row jobs, on as many threads at once as its [`Line`] has work for.
+//! Runs each shard's row jobs, on as many threads at once as its [`JobQueue`] has work for.
 //!
 //! Tasks take turns of about a millisecond, first come first served, and after a few turns the sockets and
 //! the driver run. So a heartbeat waits for those few however many shards are busy. A shard gets further tasks only
@@ -11,7 +11,7 @@
 //!
 //! The lines have no bound here, because the node bounds in bytes the work that it hands out or [permits](pulls).
 
-mod line;
+mod job_queue;
 mod pulls;
 mod share;
 
@@ -27,10 +27,10 @@ use embedps_table::{PageDraft, Striping, TableSet};
 use tokio::sync::Semaphore;
 use tokio::task;
 
-use self::line::{Done, Line, Step, reading_ticket};
+use self::job_queue::{Done, JobQueue, Step, reading_ticket};
 use self::pulls::Pulls;
 pub(crate) use self::pulls::Tally;
-use self::share::Share;
+use self::share::ReadersShare;
 use crate::inbox::Inbox;
 use crate::intake::{LARGE_BYTES, Permit, READERS_SMALL_BYTES};
 use crate::outlets::Outlet;
@@ -67,28 +67,28 @@ pub(crate) struct Rows {
 /// The connections' side.
 pub(crate) struct Shards {
     shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
-    crew: Arc<Crew>,
+    crew: Arc<SharedByShards>,
 }
 
 /// What the tasks of all shards share.
-struct Crew {
+struct SharedByShards {
     threads: usize,
     turns: Semaphore,
     tasks: AtomicUsize,
-    readers_share: Share,
+    readers_share: ReadersShare,
 }
 
 struct Shard {
     id: ShardId,
     /// Never held during a step.
     state: Mutex<State>,
-    readers_share: Share,
-    crew: Arc<Crew>,
+    readers_share: ReadersShare,
+    crew: Arc<SharedByShards>,
     inbox: Inbox,
 }
 
 struct State {
-    line: Line,
+    line: JobQueue,
     pulls: Pulls,
     /// A task ends only when the line has no step for it. So one is left for as long as any job is, unless the worker is lent or
     /// the driver is still handing in pushes.
@@ -156,7 +156,7 @@ impl Shard {
 
     /// If the line has work for one more.
     fn add_task(self: &Arc<Self>, mut state: Locked) {
-        let Crew { threads, tasks, .. } = &*self.crew;
+        let SharedByShards { threads, tasks, .. } = &*self.crew;
         let is_wanted = match state.tasks {
             0 => state.line.len() > 0,
             _ => tasks.load(Relaxed) < *threads && state.line.share() && state.line.has_step(),
@@ -280,11 +280,11 @@ impl Shards {
 
 impl Rows {
     pub(crate) fn new(threads: usize, inbox: Inbox) -> Self {
-        let crew = Crew {
+        let crew = SharedByShards {
             threads,
             turns: Semaphore::new(threads * TURNS_IN_A_ROW),
             tasks: AtomicUsize::new(0),
-            readers_share: Share::default(),
+            readers_share: ReadersShare::default(),
         };
         let shared = Arc::new(Shards { shards: RwLock::default(), crew: Arc::new(crew) });
         Self {
@@ -358,12 +358,12 @@ impl Rows {
     fn shard(&mut self, id: ShardId) -> &Arc<Shard> {
         self.shards.entry(id).or_insert_with(|| {
             let crew = self.shared.crew.clone();
-            let line = Line::new(RowWorker::new(striping(crew.threads, self.replicas)));
+            let line = JobQueue::new(RowWorker::new(striping(crew.threads, self.replicas)));
             let state = Mutex::new(State { line, pulls: Pulls::default(), tasks: 0 });
             let shard = Arc::new(Shard {
                 id,
                 state,
-                readers_share: Share::default(),
+                readers_share: ReadersShare::default(),
                 crew,
                 inbox: self.inbox.clone(),
             });

@@ -11,7 +11,7 @@ use embedps_protocol::{Op, Request, Time};
 use embedps_replica::disk::Ticket;
 use embedps_replica::{PermittedPull, Prospects, ReadPermit, RowJob, RowResult};
 
-use crate::outlets::{Outlet, Paid};
+use crate::outlets::{Outlet, ReservedAnswer};
 
 /// The node counts its own tickets from 1, and never gets this far.
 const FIRST_TICKET: u64 = 1 << 63;
@@ -40,7 +40,7 @@ pub(crate) struct Tally {
 }
 
 /// A pull, with the room for its answer.
-pub(super) struct Asked(PermittedPull, Paid);
+pub(super) struct Asked(PermittedPull, ReservedAnswer);
 
 impl Pulls {
     /// Takes the request's keys, if the permit covers it and there is room for the answer. Returns its job and its bytes.

@@ -14,7 +14,7 @@ const BURST: Duration = Duration::from_millis(10);
 const LONGEST: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
-pub(super) struct Share(Mutex<Account>);
+pub(super) struct ReadersShare(Mutex<Account>);
 
 #[derive(Default)]
 struct Account {
@@ -23,7 +23,7 @@ struct Account {
     rests_until: Time,
 }
 
-impl Share {
+impl ReadersShare {
     /// A job has just taken so long on one of so many threads.
     pub(super) fn charge(&self, now: Time, time: Duration, threads: usize) {
         let (mut account, time) = (self.account(), time.min(LONGEST));
@@ -49,7 +49,7 @@ mod tests {
 
     /// How long a thousand jobs of a millisecond take, with this pause after each.
     fn taken_ms(pause_us: u64, threads: usize) -> u128 {
-        let (share, job, mut now) = (Share::default(), Duration::from_millis(1), Time::default());
+        let (share, job, mut now) = (ReadersShare::default(), Duration::from_millis(1), Time::default());
         for _ in 0..1000 {
             now = now.max(share.rests_until()) + job;
             share.charge(now, job, threads);

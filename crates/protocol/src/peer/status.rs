@@ -23,7 +23,7 @@ pub struct Status {
     /// For a leader that may have to give way, or to hand over.
     pub prospects: Prospects,
     /// What the sender's rows may grow by.
-    pub room: Room,
+    pub room: MemoryPromise,
     /// From a leader, for a push that needs more.
     pub want: Option<Want>,
     /// The entries that the sender keeps waiting for its disk and its rows. It drops appends beyond that.
@@ -60,7 +60,7 @@ pub struct LogRate {
 
 /// The memory that a replica gives its leader for new rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Room {
+pub struct MemoryPromise {
     /// The entries up to here have been measured.
     pub index: u64,
     /// What later ones may add.

@@ -33,9 +33,9 @@ use crate::grants::Congestion;
 use crate::link::{Delays, Links};
 use crate::memory::Memory;
 use crate::read::Redirects;
-use crate::split::chores::Chores;
+use crate::split::chores::CleanupBudget;
 use crate::transfer::Transfers;
-use crate::trust::{Arrival, Census};
+use crate::trust::{Census, StartupWait};
 
 pub(crate) struct Context {
     pub(crate) env: Env,
@@ -47,12 +47,12 @@ pub(crate) struct Context {
     pub(crate) delays: Delays,
     pub(crate) redirects: Redirects,
     pub(crate) congestion: Congestion,
-    pub(crate) arrival: Arrival,
+    pub(crate) arrival: StartupWait,
     pub(crate) census: Census,
     pub(crate) given_up: GivenUp,
     pub(crate) asides: Asides,
     pub(crate) transfers: Transfers,
-    pub(crate) chores: Chores,
+    pub(crate) chores: CleanupBudget,
     pub(crate) rng: Xoshiro256PlusPlus,
     /// The one that last raised the folder's floor.
     floor_write: Ticket,
@@ -81,12 +81,12 @@ impl Context {
             delays: Delays::default(),
             redirects: Redirects::default(),
             congestion: Congestion::default(),
-            arrival: Arrival::new(now, config.limits.arrival_time, found.map.is_some()),
+            arrival: StartupWait::new(now, config.limits.arrival_time, found.map.is_some()),
             census: Census::default(),
             given_up: GivenUp::default(),
             asides: Asides::default(),
             transfers: Transfers::new(&config.limits),
-            chores: Chores::default(),
+            chores: CleanupBudget::default(),
             rng,
         }
     }

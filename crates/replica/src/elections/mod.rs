@@ -18,7 +18,7 @@ pub(crate) use self::detours::{Detours, try_lane_to_leader};
 use crate::consensus::{Complaints, ElectionTimer, Patience, Retreat, Situation, Voters};
 use crate::context::Env;
 use crate::link::{Delays, Links};
-use crate::trust::{Arrival, Trust};
+use crate::trust::{StartupWait, Trust};
 use crate::view::View;
 
 /// For so many [`crate::Limits::slow_span`] at most, a slow voter holds its complaint back until a quick one could win.
@@ -134,7 +134,7 @@ impl Elections {
         self.complaints.uphold(now, term);
     }
 
-    pub(crate) fn may_stand(&self, view: &View, trust: &Trust, arrival: &Arrival) -> bool {
+    pub(crate) fn may_stand(&self, view: &View, trust: &Trust, arrival: &StartupWait) -> bool {
         trust.is_eligible(view)
             && view.log().synced == view.log().last().index
             && !arrival.forbids_standing()

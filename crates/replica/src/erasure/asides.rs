@@ -15,12 +15,12 @@ use crate::trust::{Pairing, pair};
 
 #[derive(Default)]
 pub(crate) struct Asides {
-    kept: BTreeMap<AsideId, Kept>,
+    kept: BTreeMap<AsideId, KeptReplica>,
     /// By shard, what it was last asked to set aside.
     moves: BTreeMap<ShardId, Move>,
 }
 
-pub(crate) struct Kept {
+pub(crate) struct KeptReplica {
     pub(crate) files: Aside,
     /// All of these need a proof.
     pub(crate) contents: Vec<Contents>,
@@ -52,15 +52,17 @@ impl Asides {
         let speaks_for_checkpoint = files.record.as_ref().is_some_and(|(meta, _)| has_checkpoint(meta));
         let unread = (files.is_unreadable && !speaks_for_checkpoint).then(Contents::default);
         let contents = [checkpoint, record, unread].into_iter().flatten().collect();
-        self.kept
-            .insert(id, Kept { files, contents, alarm_at, has_bad_log: false, has_bad_checkpoint: false });
+        self.kept.insert(
+            id,
+            KeptReplica { files, contents, alarm_at, has_bad_log: false, has_bad_checkpoint: false },
+        );
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = (AsideId, &Kept)> {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (AsideId, &KeptReplica)> {
         self.kept.iter().map(|(id, it)| (*id, it))
     }
 
-    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = (AsideId, &mut Kept)> {
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = (AsideId, &mut KeptReplica)> {
         self.kept.iter_mut().map(|(id, it)| (*id, it))
     }
 
@@ -125,7 +127,7 @@ impl Asides {
     }
 
     pub(crate) fn relics(&self) -> impl Iterator<Item = Relic> {
-        self.kept.values().filter_map(Kept::relic)
+        self.kept.values().filter_map(KeptReplica::relic)
     }
 
     pub(crate) fn relics_with_ancestry(&self) -> impl Iterator<Item = Relic> {
@@ -146,7 +148,7 @@ impl Asides {
     }
 
     /// The one that an order names.
-    pub(crate) fn source(&self, shard: ShardId, source: Source) -> Option<(AsideId, &Kept)> {
+    pub(crate) fn source(&self, shard: ShardId, source: Source) -> Option<(AsideId, &KeptReplica)> {
         let is_named = |relic: Relic| match source {
             Source::Relic(position) => relic.position == position && !relic.damaged,
             Source::DamagedRelic(position) => relic.position == position,
@@ -163,7 +165,7 @@ impl Asides {
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
-        let bytes = |Kept { files, .. }: &Kept| {
+        let bytes = |KeptReplica { files, .. }: &KeptReplica| {
             files.head.as_ref().map_or(0, |it| it.state.len())
                 + files.record.as_ref().map_or(0, |(_, outlines)| size_of_val(&outlines[..]))
         };
@@ -171,7 +173,7 @@ impl Asides {
     }
 }
 
-impl Kept {
+impl KeptReplica {
     /// Its checkpoint, and the log that goes on from that, if there is one.
     pub(crate) fn parts(&self) -> Option<(&CheckpointHead, Option<(&Meta, Log)>)> {
         let head = self.files.head.as_ref()?;

@@ -13,8 +13,8 @@ use crate::disk::{CheckpointHead, Damaged, LogOp, Meta, Origin, Ticket};
 use crate::erasure::Proof;
 use crate::given_up::Read;
 use crate::machine::State;
-use crate::stage::{Fate, Stage};
-use crate::transfer::{Build, Checkpoints, Copy, Filling, Load, Means};
+use crate::stage::{EndReason, Stage};
+use crate::transfer::{Build, Checkpoints, Copy, Filling, Load, SourceResources};
 use crate::trust::{Pairing, Takeover, pair};
 use crate::view::Peer;
 
@@ -162,7 +162,7 @@ impl Replica {
     /// It is as it was written, so it is no damage, and nothing may take its place.
     fn refuse_checkpoint(&mut self, cx: &mut Context) {
         cx.out.outputs.push(Output::Fatal(not_understood(self.shard)));
-        self.shut_down(cx, Fate::Abandoned);
+        self.shut_down(cx, EndReason::Abandoned);
     }
 
     /// Replay is over once the committed entries are applied and the others are in memory.
@@ -399,7 +399,8 @@ impl Replica {
 
     pub(super) fn serve_fetches(&mut self, cx: &mut Context) {
         let may_cut = self.shard == ShardId::CATALOG || cx.transfers.sending.is_open(cx.now);
-        let means = Means { is_ready: self.stage.is_ready(), may_cut, room: &cx.transfers.parcel_room };
+        let means =
+            SourceResources { is_ready: self.stage.is_ready(), may_cut, room: &cx.transfers.parcel_room };
         for (copier, parcel) in self.source.serve(view!(self, cx), &mut cx.out, means) {
             self.send(cx, copier, parcel);
         }
@@ -453,7 +454,7 @@ impl Replica {
     pub(super) fn tick_filling(&mut self, cx: &mut Context) {
         if cx.stopping || self.filling.as_ref().is_some_and(|filling| filling.has_lapsed(cx.now)) {
             tracing::warn!(shard = %self.shard, "dropping the rows of a snapshot that was not loaded to its end");
-            self.shut_down(cx, Fate::Abandoned);
+            self.shut_down(cx, EndReason::Abandoned);
         } else {
             self.machine.measure_rows(&cx.env, &mut cx.out);
         }

@@ -9,7 +9,7 @@ use crate::consensus::Log;
 use crate::context::Context;
 use crate::disk::{AsideId, LogOp, Meta};
 use crate::erasure::{Contents, Proof};
-use crate::stage::{Fate, Stage};
+use crate::stage::{EndReason, Stage};
 use crate::trust::Takeover;
 
 /// What a replica that needs a copy has heard about its log. Each answer is for the newest entry that it knew to be committed.
@@ -119,7 +119,7 @@ impl Replica {
         if self.is_whole() && self.has_place() {
             self.leave_files(cx);
         } else if self.is_durable() && cx.is_in_memory(self.shard) {
-            self.end(cx, Fate::Abandoned, Proof::NoPushes);
+            self.end(cx, EndReason::Abandoned, Proof::NoPushes);
         }
     }
 
@@ -137,11 +137,11 @@ impl Replica {
                 cx.given_up.note_retirement(self.shard, self.storage.journal().last_meta_write());
             }
         }
-        self.shut_down(cx, Fate::Abandoned);
+        self.shut_down(cx, EndReason::Abandoned);
     }
 
     /// Ends the replica, and erases its log.
-    pub(super) fn end(&mut self, cx: &mut Context, fate: Fate, proof: Proof) {
+    pub(super) fn end(&mut self, cx: &mut Context, fate: EndReason, proof: Proof) {
         let has_record = self.is_durable()
             && !matches!(self.stage, Stage::Invited { .. })
             && !cx.given_up.has_record(self.shard);

@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::disk::{CheckpointHead, Damaged, Origin, Record, Ticket};
 use crate::erasure::Proof;
 use crate::stage::Stage;
-use crate::storage::Needs;
+use crate::storage::TrimLimits;
 use crate::transfer::Checkpoints;
 
 const CALL_TICKS: u64 = 4;
@@ -220,7 +220,7 @@ impl Replica {
     /// See [`crate::storage::Storage::trim`].
     pub(crate) fn trim(&mut self, cx: &mut Context, keep_cache_bytes: usize, keep_log_bytes: u64) {
         let (needs, bounds) =
-            (Needs::of(&self.view(cx), self.checkpoints.covered()), (keep_cache_bytes, keep_log_bytes));
+            (TrimLimits::of(&self.view(cx), self.checkpoints.covered()), (keep_cache_bytes, keep_log_bytes));
         self.storage.trim(&cx.env, &mut cx.out, &mut cx.disk, self.engine.log_mut(), needs, bounds);
     }
 

@@ -12,7 +12,7 @@ use crate::disk::{CheckpointHead, Origin};
 use crate::erasure::Proof;
 use crate::leader::steering;
 use crate::machine::State;
-use crate::stage::{Fate, Stage};
+use crate::stage::{EndReason, Stage};
 use crate::trust::{Parting, Reaction};
 
 const PARTING_TICKS: u64 = 4;
@@ -228,7 +228,11 @@ impl Replica {
         tracing::info!(shard = %self.shard, "the replica is no longer a member, and is deleted");
         // Until its checkpoint is loaded, that may have more than its log knows of. The node then asks about it.
         let has_proof_for_all = self.has_place() && !matches!(self.stage, Stage::Loading(_));
-        self.end(cx, if has_proof_for_all { Fate::Removed } else { Fate::Abandoned }, Proof::Members);
+        self.end(
+            cx,
+            if has_proof_for_all { EndReason::Removed } else { EndReason::Abandoned },
+            Proof::Members,
+        );
     }
 
     /// An order is about to replace these histories. A replica that has halted saves nothing as it is.
@@ -254,7 +258,7 @@ impl Replica {
     /// A replica that restarts meanwhile goes on retiring, or two could serve the old history again.
     fn retire(&mut self, cx: &mut Context) {
         if !self.is_whole() {
-            self.end(cx, Fate::Abandoned, Proof::NoPushes);
+            self.end(cx, EndReason::Abandoned, Proof::NoPushes);
         } else if !self.is_retiring() {
             tracing::info!(shard = %self.shard, "the replica is no longer a member, and is deleted once a last checkpoint has its rows");
             cx.cover("replica retires");
@@ -291,7 +295,7 @@ impl Replica {
         }
         if self.checkpoints.covered() >= self.machine.applied() {
             cx.cover("retired replica leaves its checkpoint");
-            self.end(cx, Fate::Abandoned, Proof::Successor);
+            self.end(cx, EndReason::Abandoned, Proof::Successor);
         } else {
             self.checkpoints.hurry(view!(self, cx), &mut cx.out, &mut cx.transfers);
         }
@@ -306,7 +310,7 @@ impl Replica {
         cx.cover("damaged replica given up");
         if let Some(id) = self.storage.aside() {
             cx.asides.note_damage(id, false);
-            return self.shut_down(cx, Fate::Abandoned);
+            return self.shut_down(cx, EndReason::Abandoned);
         }
         if cx.given_up.has_failed_read(self.shard) {
             cx.given_up.rereads.schedule(
@@ -327,7 +331,7 @@ impl Replica {
     /// It has promised nothing and written nothing, so to its group this is a crash.
     pub(crate) fn yield_to_forerunner(&mut self, cx: &mut Context) {
         cx.cover("stranded copy yields to a replica that reads again");
-        self.shut_down(cx, Fate::Abandoned);
+        self.shut_down(cx, EndReason::Abandoned);
     }
 
     /// The read has worked. `None` if the checkpoint is all that there is.
@@ -341,7 +345,7 @@ impl Replica {
         Some(Self::reopen(cx, shard, meta, outlines, checkpoint))
     }
 
-    pub(super) fn shut_down(&mut self, cx: &mut Context, fate: Fate) {
+    pub(super) fn shut_down(&mut self, cx: &mut Context, fate: EndReason) {
         self.leave_group(cx);
         self.checkpoints.disown_all(self.shard, &mut cx.out);
         self.storage.abandon();

@@ -50,7 +50,7 @@ use crate::leader::Leader;
 use crate::machine::{Applied, Event, Host, Machine};
 use crate::push::Granted;
 use crate::read::Reads;
-use crate::stage::{Fate, Stage};
+use crate::stage::{EndReason, Stage};
 use crate::storage::Storage;
 use crate::transfer::{Checkpoints, Filling, Setbacks, Source};
 use crate::trust::{Parting, Takeover, Trust};
@@ -198,7 +198,7 @@ impl Replica {
             return self.tick_filling(cx);
         }
         if matches!(self.stage, Stage::Invited { until } if cx.now > until) {
-            return self.end(cx, Fate::Abandoned, Proof::NoPushes);
+            return self.end(cx, EndReason::Abandoned, Proof::NoPushes);
         }
         self.machine.tick(&cx.limits);
         let log_rate = self.log_rate(cx);
@@ -328,7 +328,7 @@ impl Replica {
         self.storage.is_durable()
     }
 
-    pub(crate) fn fate(&self) -> Option<Fate> {
+    pub(crate) fn fate(&self) -> Option<EndReason> {
         if let Stage::Gone(fate) = self.stage { Some(fate) } else { None }
     }
 

@@ -9,7 +9,7 @@ use embedps_table::{Sweep, Table, TableId, TableSet, Usage};
 
 use super::Leader;
 use super::bounds::{inbox_bounds, pipe_bounds};
-use super::room::{Fit, Next};
+use super::room::{Fit, NextRequest};
 use super::vetting::{Push, Vetted};
 use crate::asker::{Asker, REQUEST_COST_BYTES};
 use crate::context::{Env, Outbox};
@@ -17,7 +17,7 @@ use crate::grants::{Commitments, Offer, group_rate};
 use crate::link::Links;
 use crate::machine::Machine;
 use crate::memory::Memory;
-use crate::push::{Aging, Attempt, Grant, Pending, Proposal, Standing};
+use crate::push::{Aging, AgingFacts, Attempt, Grant, Pending, Proposal};
 use crate::reserve::Reserve;
 use crate::view::View;
 
@@ -213,7 +213,7 @@ impl Leader {
             self.next = Some(next);
             return None;
         };
-        let (Next { asker, proposal, loan: _loan, arrived, crowding, ignored_by, .. }, mut logged) =
+        let (NextRequest { asker, proposal, loan: _loan, arrived, crowding, ignored_by, .. }, mut logged) =
             (next, None);
         let (tag, attempt, saves) = (proposal.tag(), proposal.attempt(), proposal.saves());
         let entry = match in_epoch.and_then(|()| self.let_writers_in(view, asker, &proposal)) {
@@ -264,8 +264,8 @@ impl Leader {
         Some(Admission { asker, entry, ignored_by })
     }
 
-    fn take_next(&mut self, now: Time) -> Option<Next> {
-        let popped = |(request, loan)| Next::new(request, loan, now);
+    fn take_next(&mut self, now: Time) -> Option<NextRequest> {
+        let popped = |(request, loan)| NextRequest::new(request, loan, now);
         self.next.take().or_else(|| self.inbox.pop().map(popped))
     }
 
@@ -321,7 +321,7 @@ impl Leader {
         }
         let state = view.machine.state();
         let is_child = view.env.map.as_ref().is_some_and(|map| map.first_range(view.shard()).is_none());
-        let shard = Standing {
+        let shard = AgingFacts {
             age_s: state.age_s,
             may_lag: state.level() >= Level::SECOND,
             in_line: self.in_line_since(),

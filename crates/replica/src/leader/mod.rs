@@ -25,7 +25,7 @@ use embedps_table::Growth;
 
 pub(crate) use self::admission::Admission;
 pub(crate) use self::handover::heir_with_newer_map;
-use self::room::{Account, Next};
+use self::room::{MemoryAccount, NextRequest};
 use self::shrinking::Shrinker;
 use self::steering::Steering;
 pub(crate) use self::steering::Trial;
@@ -54,10 +54,10 @@ pub(crate) struct Leader {
     /// Not yet in the log, because it has enough under way, or the term is too new or is being handed over.
     inbox: Requests,
     last_tick: Time,
-    next: Option<Next>,
+    next: Option<NextRequest>,
     /// In the log. `majority` counts their bytes.
     unanswered: Unanswered,
-    account: Account,
+    account: MemoryAccount,
     vetting: Vetting,
     tables: Tables,
     logged_level: Level,
@@ -88,7 +88,7 @@ impl Leader {
             last_tick: now,
             next: None,
             unanswered: Unanswered::default(),
-            account: Account::new(first_index),
+            account: MemoryAccount::new(first_index),
             vetting: Vetting::default(),
             tables: Tables::new(),
             logged_level: Level::FIRST,
@@ -112,7 +112,7 @@ impl Leader {
         self.term
     }
 
-    pub(crate) fn account(&self) -> &Account {
+    pub(crate) fn account(&self) -> &MemoryAccount {
         &self.account
     }
 

@@ -9,21 +9,21 @@ use super::Request;
 use crate::asker::Asker;
 use crate::context::{Env, Outbox};
 use crate::link::Links;
-use crate::machine::Weight;
+use crate::machine::RowGrowth;
 use crate::memory::{Charges, Memory};
 use crate::push::Proposal;
 use crate::reserve::Loan;
 use crate::view::View;
 
 /// The request that is next for a leader's log. Nothing passes it while it waits for room, which takes a few ticks.
-pub(super) struct Next {
+pub(super) struct NextRequest {
     pub(super) asker: Asker,
     pub(super) proposal: Proposal,
     pub(super) loan: Loan,
     pub(super) arrived: Time,
     /// When it left the line.
     pub(super) since: Time,
-    pub(super) weight: Weight,
+    pub(super) weight: RowGrowth,
     /// Whether it was weighed while earlier entries were still to be applied.
     is_weighed_early: bool,
     /// The most that it adds to any crowd of rows, once that has been worked out.
@@ -32,7 +32,7 @@ pub(super) struct Next {
     pub(super) ignored_by: Vec<ReplicaId>,
 }
 
-impl Next {
+impl NextRequest {
     pub(super) fn new((asker, proposal, arrived): Request, loan: Loan, since: Time) -> Self {
         Self {
             asker,
@@ -40,7 +40,7 @@ impl Next {
             loan,
             arrived,
             since,
-            weight: Weight::Unknown,
+            weight: RowGrowth::Unknown,
             is_weighed_early: false,
             ignored_by: Vec::new(),
             crowding: None,
@@ -66,7 +66,7 @@ pub(super) enum Fit {
 }
 
 /// What the leader has logged against the voters' room, and what more it has asked for.
-pub(crate) struct Account {
+pub(crate) struct MemoryAccount {
     /// Of the entry that opened the term.
     first_index: u64,
     charges: Charges,
@@ -76,7 +76,7 @@ pub(crate) struct Account {
     want: Option<(Want, Option<u64>)>,
 }
 
-impl Account {
+impl MemoryAccount {
     pub(super) fn new(first_index: u64) -> Self {
         Self { first_index, charges: Charges::default(), crowding: Charges::default(), want: None }
     }
@@ -100,7 +100,7 @@ impl Account {
         memory: &Memory,
         links: &mut Links,
         tables: &TableSet,
-        next: &mut Next,
+        next: &mut NextRequest,
     ) -> Option<Fit> {
         if matches!(next.proposal, Proposal::Split(..)) && has_full_voter(view, memory) {
             return Some(Fit::TooMuch);
@@ -119,7 +119,7 @@ impl Account {
         }
         let is_full = has_full_voter(view, memory) && !batch::is_import(batch);
         if !is_full && std::mem::take(&mut next.is_weighed_early) {
-            next.weight = Weight::Unknown;
+            next.weight = RowGrowth::Unknown;
         }
         if is_full
             && most_bytes > 0
@@ -132,7 +132,7 @@ impl Account {
         let is_large = |map: &ClusterMap| size() > map.small_part_bytes(view.members());
         let own_bytes = if is_full && view.env.map.as_deref().is_some_and(is_large) { size() } else { 0 };
         let bytes =
-            own_bytes + if let Weight::Known(growth) = next.weight { growth.bytes } else { most_bytes };
+            own_bytes + if let RowGrowth::Known(growth) = next.weight { growth.bytes } else { most_bytes };
         if bytes == 0 {
             return Some(Fit::Fits(if most_bytes == 0 { batch.len() as u64 } else { 0 }));
         }
@@ -143,10 +143,10 @@ impl Account {
         });
         let lacks_disk = lacks_disk(view, tables, batch, bytes - own_bytes);
         let fit = match next.weight {
-            Weight::Known(growth) if growth.overcrowds => Some(Fit::Crowded),
-            Weight::Unknown | Weight::Asked(_) if self.may_overcrowd(view, crowding) => None,
-            Weight::Known(growth) if growth.bytes > 0 && lacks_disk => Some(Fit::OutOfDisk),
-            Weight::Unknown | Weight::Asked(_) if lacks_disk => None,
+            RowGrowth::Known(growth) if growth.overcrowds => Some(Fit::Crowded),
+            RowGrowth::Unknown | RowGrowth::Asked(_) if self.may_overcrowd(view, crowding) => None,
+            RowGrowth::Known(growth) if growth.bytes > 0 && lacks_disk => Some(Fit::OutOfDisk),
+            RowGrowth::Unknown | RowGrowth::Asked(_) if lacks_disk => None,
             _ => self.ask_voters(view, next, bytes),
         };
         if fit.is_some() && next.is_overdue(view.env) {
@@ -156,7 +156,7 @@ impl Account {
         if fit.is_none() && view.machine.applied() == last_index {
             next.weight.ask(view.env, out, view.shard(), batch);
         }
-        if fit.is_none() && matches!(next.weight, Weight::Known(_)) && self.open_want().is_none() {
+        if fit.is_none() && matches!(next.weight, RowGrowth::Known(_)) && self.open_want().is_none() {
             out.cover("push wants more than its shard's share");
             self.want = Some((Want { id: out.ticket().0, after: last_index, bytes }, None));
             view.members().others(view.meta.id).for_each(|member| links.hurry(&member.node));
@@ -174,20 +174,20 @@ impl Account {
         out: &mut Outbox,
         tables: &TableSet,
         batch: &Bytes,
-        weight: &mut Weight,
+        weight: &mut RowGrowth,
         is_early: &mut bool,
     ) -> Option<bool> {
         let is_next = view.machine.applied() == view.log().last().index;
         match *weight {
-            Weight::Known(growth) if !*is_early || growth.bytes > 0 || !growth.lacks_rows => {
+            RowGrowth::Known(growth) if !*is_early || growth.bytes > 0 || !growth.lacks_rows => {
                 return Some(growth.bytes > 0);
             }
-            Weight::Known(_) if is_next => *weight = Weight::Unknown,
+            RowGrowth::Known(_) if is_next => *weight = RowGrowth::Unknown,
             _ => {}
         }
         let has_its_rows = self.charges.after(view.machine.applied()) == 0
             && tables.version == view.machine.state().tables.version;
-        if *weight == Weight::Unknown && (is_next || has_its_rows) {
+        if *weight == RowGrowth::Unknown && (is_next || has_its_rows) {
             *is_early = !is_next;
             weight.ask(view.env, out, view.shard(), batch);
         }
@@ -218,7 +218,7 @@ impl Account {
     }
 
     /// A majority must have room, and so must any other voter that keeps up. No minority holds pushes up for long.
-    fn ask_voters(&self, view: &View, next: &Next, bytes: u64) -> Option<Fit> {
+    fn ask_voters(&self, view: &View, next: &NextRequest, bytes: u64) -> Option<Fit> {
         let members = view.members();
         let room = |id| match id == view.meta.id {
             true => view.machine.room(),

@@ -6,13 +6,13 @@
 use embedps_protocol::{Address, ClusterMap, Membership};
 
 /// A group on the way to its target.
-pub(super) struct Spread<'a> {
+pub(super) struct VoterSpread<'a> {
     map: &'a ClusterMap,
     voters: Vec<&'a Address>,
     target: Vec<&'a Address>,
 }
 
-impl<'a> Spread<'a> {
+impl<'a> VoterSpread<'a> {
     pub(super) fn new(map: &'a ClusterMap, members: &'a Membership, target: &'a [Address]) -> Self {
         Self { map, voters: voters(members), target: target.iter().collect() }
     }
@@ -70,7 +70,7 @@ mod tests {
             map.nodes.insert(node.clone(), NodeInfo::new(node.as_str()[..1].into(), u64::MAX));
         }
         let now = members(&["b1", "a1", "a2", "a3", "b2", "b1"]);
-        let spread = Spread::new(&map, &now, &target);
+        let spread = VoterSpread::new(&map, &now, &target);
         assert!(!spread.allows(&members(&["b1", "a1", "a2", "b2", "b1"])));
         assert!(spread.allows(&members(&["a1", "a2", "a3", "b2", "b1"])));
     }

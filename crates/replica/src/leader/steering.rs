@@ -16,7 +16,7 @@ use std::time::Duration;
 use embedps_protocol::peer::Note;
 use embedps_protocol::{Address, Level, Member, Membership, NodeInfo, ReplicaId};
 
-use super::spread::Spread;
+use super::spread::VoterSpread;
 use crate::consensus::{Sighting, Stalls};
 use crate::context::Outbox;
 use crate::view::View;
@@ -170,8 +170,8 @@ fn promotion(view: &View, is_ready: impl Fn(&&Member) -> bool) -> Option<Members
     })
 }
 
-fn spread<'a>(view: &'a View) -> Option<Spread<'a>> {
-    Some(Spread::new(view.env.map.as_ref()?, view.members(), view.target()))
+fn spread<'a>(view: &'a View) -> Option<VoterSpread<'a>> {
+    Some(VoterSpread::new(view.env.map.as_ref()?, view.members(), view.target()))
 }
 
 /// Whether the learner keeps up with a group that is one voter short, and has long lacked nothing but a proof.

@@ -15,7 +15,7 @@ use crate::memory::Memory;
 use crate::push::Proposal;
 use crate::reserve::Reserve;
 use crate::testing::{Scene, TABLE, gradient, member, tag};
-use crate::view::Standing;
+use crate::view::Presence;
 use crate::{ConnectionId, Output, RowJob};
 
 const ASKER: Asker = Asker {
@@ -151,7 +151,7 @@ fn a_shard_that_has_lost_the_forgetting_of_a_name_stops_its_writer() {
 #[test]
 fn a_lost_voter_is_removed_only_while_a_majority_of_the_rest_are_there() {
     let mut scene = Scene::new();
-    scene.hear(3).standing = Standing::Lost;
+    scene.hear(3).standing = Presence::Lost;
     assert_eq!(steering::next_members(&scene.view()), None);
     scene.hear(2);
     assert_eq!(steering::next_members(&scene.view()).unwrap().0.voters, [member(1), member(2)]);

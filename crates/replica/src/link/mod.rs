@@ -13,9 +13,9 @@ mod delay;
 mod effort;
 pub(crate) mod forwarding;
 mod fragments;
-mod kept;
 mod pings;
 mod probes;
+mod relayed_payloads;
 mod rounds;
 mod strain;
 mod turns;
@@ -31,9 +31,9 @@ use self::batches::{Batches, OVERDUE_TICKS};
 pub(crate) use self::delay::{Ages, Delays, Dropped, Health, Lag};
 pub use self::effort::{CpuLoad, CpuTimes};
 use self::fragments::Fragments;
-use self::kept::Kept;
 use self::pings::Pings;
 use self::probes::Probes;
+use self::relayed_payloads::RelayedPayloads;
 pub(crate) use self::rounds::tick_of;
 pub(crate) use self::rounds::{Rounds, is_no_earlier};
 pub(crate) use self::strain::{Reading, STRAINED_PERCENT};
@@ -66,7 +66,7 @@ pub(crate) struct Links {
     links: BTreeMap<Address, Link>,
     pub(crate) rounds: Rounds,
     turns: Turns,
-    kept: Kept,
+    kept: RelayedPayloads,
     turn_bytes: usize,
     idle_ticks: u64,
     /// The number of the last [batch](batches), on any link.
@@ -113,7 +113,7 @@ impl Links {
             links: BTreeMap::new(),
             rounds: Rounds::new(nonce),
             turns: Turns::new(limits.turn),
-            kept: Kept::new(limits.replication_bytes, nonce),
+            kept: RelayedPayloads::new(limits.replication_bytes, nonce),
             turn_bytes: limits.turn_bytes,
             idle_ticks: (limits.election_ticks / FRAMES_PER_TIMEOUT).clamp(1, IDLE_TICKS) as u64,
             last_batch: nonce,

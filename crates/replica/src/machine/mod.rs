@@ -32,7 +32,7 @@ use embedps_table::{Portion, ShrinkStep, TableId};
 
 pub(crate) use self::apply::{Applied, Event, Host};
 use self::cuts::Cuts;
-pub(crate) use self::room::Weight;
+pub(crate) use self::room::RowGrowth;
 use self::row_work::RowWork;
 pub use self::state::lineage_in;
 pub(crate) use self::state::{State, ancestry_in, describe_checkpoint, map_in, tables_in};
@@ -59,7 +59,7 @@ pub(crate) struct Machine {
     cuts: Cuts,
     promise: Promise,
     /// Of the entry after `applied`.
-    next_weight: Weight,
+    next_weight: RowGrowth,
     /// Since when that entry, or the next piece of its checkpoint, has waited for memory.
     short_of_room_since: Option<Time>,
 }
@@ -78,7 +78,7 @@ impl Machine {
             rows: RowWork::default(),
             cuts: Cuts::default(),
             promise: Promise::default(),
-            next_weight: Weight::Unknown,
+            next_weight: RowGrowth::Unknown,
             short_of_room_since: None,
         }
     }

@@ -1,7 +1,7 @@
 //! The machine [counts memory](crate::memory) before it hands an entry or a piece to its rows, and waits if there is none.
 
 use bytes::Bytes;
-use embedps_protocol::peer::{Room, Want};
+use embedps_protocol::peer::{MemoryPromise, Want};
 use embedps_protocol::{Bequest, Command, Entry, ShardId, SplitStep};
 use embedps_table::{Growth, Piece, batch};
 
@@ -13,14 +13,14 @@ use crate::memory::{Allotment, Memory};
 
 /// What a batch really adds to the rows.
 #[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) enum Weight {
+pub(crate) enum RowGrowth {
     #[default]
     Unknown,
     Asked(Ticket),
     Known(Growth),
 }
 
-impl Weight {
+impl RowGrowth {
     pub(crate) fn hear(&mut self, ticket: Ticket, growth: Growth) {
         if *self == Self::Asked(ticket) {
             *self = Self::Known(growth);
@@ -54,7 +54,7 @@ impl Machine {
     ) -> bool {
         let is_push = matches!(entry.command, Command::Push(_) | Command::Write(..));
         let bytes = match self.next_weight {
-            Weight::Known(growth) => growth.all_bytes(),
+            RowGrowth::Known(growth) => growth.all_bytes(),
             _ if is_push => {
                 batch::most_growth(&entry.payload, &self.state.tables, self.rows.count()).all_bytes()
             }
@@ -68,7 +68,7 @@ impl Machine {
             return false;
         }
         self.take_room(memory, bytes);
-        (self.next_weight, self.short_of_room_since) = (Weight::Unknown, None);
+        (self.next_weight, self.short_of_room_since) = (RowGrowth::Unknown, None);
         true
     }
 
@@ -101,7 +101,7 @@ impl Machine {
     }
 
     /// What the leader may add to these rows.
-    pub(crate) fn room(&self) -> Room {
+    pub(crate) fn room(&self) -> MemoryPromise {
         self.promise.room()
     }
 

@@ -11,7 +11,7 @@ use super::state::{marked, take_marked};
 use super::{Event, Machine, State};
 use crate::context::{Env, Outbox};
 use crate::push::Outcome;
-use crate::split::chores::Chores;
+use crate::split::chores::CleanupBudget;
 use crate::{RowJob, SplitJob};
 
 impl State {
@@ -160,7 +160,7 @@ impl Machine {
     }
 
     /// At each tick, so that the rows take no pause when the shard cedes.
-    pub(crate) fn prepare_to_cede(&self, env: &Env, out: &mut Outbox, chores: &mut Chores) {
+    pub(crate) fn prepare_to_cede(&self, env: &Env, out: &mut Outbox, chores: &mut CleanupBudget) {
         let pending = env.map.as_ref().and_then(|map| map.ranges.child_of(self.shard));
         if let Some(kept) = pending.and_then(|(_, end)| self.tenancy(env)?.range()?.without(end)) {
             out.rows(
@@ -171,7 +171,7 @@ impl Machine {
     }
 
     /// At each tick. Once the map on the disk shows that the children serve, it frees some of the ceded rows, and returns true.
-    pub(crate) fn purge(&mut self, env: &Env, out: &mut Outbox, chores: &mut Chores) -> bool {
+    pub(crate) fn purge(&mut self, env: &Env, out: &mut Outbox, chores: &mut CleanupBudget) -> bool {
         let is_recorded = || {
             env.map.as_ref().and_then(|map| map.ranges.of(self.shard))
                 == self.tenancy(env).and_then(Tenancy::range)

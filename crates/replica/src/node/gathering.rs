@@ -16,7 +16,7 @@ use std::time::Duration;
 use embedps_protocol::peer::Note;
 use embedps_protocol::{Address, Claim, ClusterMap, Time};
 
-use super::spreading::Spreading;
+use super::spreading::TreeDownlink;
 use super::tree::{Place, has_tree, is_of_catalog};
 use crate::context::{Context, Env};
 use crate::group::Sender;
@@ -26,7 +26,7 @@ use crate::link::forwarding;
 const FRAMES_PER_PERIOD: u32 = 4;
 
 #[derive(Default)]
-pub(super) struct Gathering {
+pub(super) struct TreeUplink {
     /// With the map that it is for.
     place: Option<(Claim, Option<Place>)>,
     /// The newest of each kind from each node.
@@ -38,7 +38,7 @@ pub(super) struct Gathering {
     unanswered_by: Option<Address>,
     /// The leader that its last announcement was for.
     last_leader: Option<Address>,
-    pub(super) spreading: Spreading,
+    pub(super) spreading: TreeDownlink,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,7 +63,7 @@ impl Kind {
     }
 }
 
-impl Gathering {
+impl TreeUplink {
     /// `None` while the node is in no tree.
     pub(super) fn place(&mut self, env: &Env) -> Option<&Place> {
         let map = env.map.as_ref().filter(|map| has_tree(env, map))?;

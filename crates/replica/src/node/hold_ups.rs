@@ -19,7 +19,7 @@ pub(super) struct HoldUps {
 }
 
 #[derive(Debug, PartialEq)]
-pub(super) enum News {
+pub(super) enum HoldUpReport {
     /// So many shards are held up, and this one for the longest.
     Lasting {
         shards: usize,
@@ -31,15 +31,20 @@ pub(super) enum News {
 
 impl HoldUps {
     /// Takes the shards that are held up now.
-    pub(super) fn observe(&mut self, now: Time, held_up: impl Iterator<Item = ShardId>) -> Option<News> {
+    pub(super) fn observe(
+        &mut self,
+        now: Time,
+        held_up: impl Iterator<Item = ShardId>,
+    ) -> Option<HoldUpReport> {
         self.since = held_up.map(|shard| (shard, self.since.get(&shard).copied().unwrap_or(now))).collect();
         let lasting = || self.since.iter().filter(|(_, since)| now - **since >= WARN_AFTER);
         let Some((&shard, &since)) = lasting().min_by_key(|(_, since)| **since) else {
-            return self.warned_at.take().map(|_| News::Over);
+            return self.warned_at.take().map(|_| HoldUpReport::Over);
         };
         let is_due =
             self.warned_at.is_none_or(|at| now - at >= (at - since).clamp(WARN_AFTER, MAX_WARNING_GAP));
-        let news = is_due.then(|| News::Lasting { shards: lasting().count(), shard, span: now - since })?;
+        let news =
+            is_due.then(|| HoldUpReport::Lasting { shards: lasting().count(), shard, span: now - since })?;
         self.warned_at = Some(now);
         Some(news)
     }
@@ -57,10 +62,11 @@ mod tests {
             let now = Time::default() + Duration::from_secs(second);
             Some((second, hold_ups.observe(now, held_up.map(|(shard, _)| ShardId(shard)))?))
         });
-        let lasting = |s| (s, News::Lasting { shards: 1, shard: ShardId(1), span: Duration::from_secs(s) });
+        let lasting =
+            |s| (s, HoldUpReport::Lasting { shards: 1, shard: ShardId(1), span: Duration::from_secs(s) });
         assert_eq!(
             Vec::from_iter(told),
-            [lasting(5), lasting(10), lasting(20), lasting(40), (50, News::Over)]
+            [lasting(5), lasting(10), lasting(20), lasting(40), (50, HoldUpReport::Over)]
         );
     }
 }

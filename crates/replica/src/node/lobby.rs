@@ -33,7 +33,7 @@ pub(super) struct Lobby {
     process: u64,
     has_checkpoints: bool,
     /// The other nodes that have lately said here that they wait.
-    guests: BTreeMap<Address, Guest>,
+    guests: BTreeMap<Address, WaitingNode>,
     /// It may be to this node's own bid, which is not written.
     pledge: Option<Pledge>,
     pledge_write: Option<Ticket>,
@@ -53,7 +53,7 @@ pub(super) struct Lobby {
     last_asked: Time,
 }
 
-struct Guest {
+struct WaitingNode {
     info: NodeInfo,
     heard: Time,
     has_checkpoints: bool,
@@ -177,7 +177,7 @@ impl Lobby {
                 has_checkpoints,
             } => {
                 if self.guests.len() < MAX_GUESTS || self.guests.contains_key(from) {
-                    let guest = Guest {
+                    let guest = WaitingNode {
                         info: founder(zone, limit_bytes, process),
                         heard: cx.now,
                         has_checkpoints,

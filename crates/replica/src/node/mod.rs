@@ -4,12 +4,12 @@ mod catalog;
 mod contents;
 mod discovery;
 mod disk_events;
-mod enquirers;
 mod frames;
 mod gathering;
 mod hold_ups;
 mod init;
 mod inspection;
+mod leader_watchers;
 mod lobby;
 mod log_bound;
 mod maps;
@@ -35,9 +35,9 @@ use embedps_protocol::{Claim, ClaimKeys, ShardId, Time};
 use embedps_table::TableSet;
 
 use self::discovery::Discovery;
-use self::enquirers::Enquirers;
-use self::gathering::Gathering;
+use self::gathering::TreeUplink;
 use self::hold_ups::HoldUps;
+use self::leader_watchers::LeaderWatchers;
 use self::maps::Maps;
 #[cfg(test)]
 pub(crate) use self::maps::tests::map_with;
@@ -54,7 +54,7 @@ use crate::group::Replica;
 use crate::link::CpuTimes;
 use crate::machine::tables_in;
 use crate::read::Permits;
-use crate::stage::Fate;
+use crate::stage::EndReason;
 use crate::{Config, RowResult};
 
 /// All the logic of a server. Feed it inputs through the `handle_` methods, then carry out what
@@ -89,8 +89,8 @@ pub struct Node {
     salvaged_tables: Option<(TableSet, Option<Claim>)>,
     remains: Remains,
     discovery: Discovery,
-    enquirers: Enquirers,
-    gathering: Gathering,
+    leader_watchers: LeaderWatchers,
+    gathering: TreeUplink,
     offers: Offers,
     hold_ups: HoldUps,
     maps: Maps,
@@ -154,8 +154,8 @@ impl Node {
             checkpoints: found.checkpoints,
             salvaged_tables,
             remains: Remains::new(found.traces),
-            enquirers: Enquirers::default(),
-            gathering: Gathering::default(),
+            leader_watchers: LeaderWatchers::default(),
+            gathering: TreeUplink::default(),
             offers: Offers::default(),
             hold_ups: HoldUps::default(),
             maps: Maps::default(),
@@ -193,7 +193,7 @@ impl Node {
         self.replicas.remove(&shard);
         // The disk may still finish a first checkpoint, of which the node would never hear.
         let has_no_file = !self.checkpoints.contains_key(&shard) && !self.cx.given_up.has_unknown_file(shard);
-        if fate == Fate::Removed && (has_no_file || !self.cx.is_in_memory(shard)) {
+        if fate == EndReason::Removed && (has_no_file || !self.cx.is_in_memory(shard)) {
             self.erase_checkpoint(shard, Proof::Members);
         }
     }

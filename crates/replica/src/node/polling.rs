@@ -5,7 +5,7 @@ use std::time::Duration;
 use embedps_protocol::{ShardId, Time};
 
 use super::Node;
-use super::hold_ups::News;
+use super::hold_ups::HoldUpReport;
 use crate::Output;
 use crate::context::{Context, Outbox};
 use crate::group::Sender;
@@ -168,7 +168,7 @@ impl Node {
         }
         let held_up = replicas.iter().filter(|(_, it)| it.hold_up(cx).is_some()).map(|(shard, _)| *shard);
         match self.hold_ups.observe(cx.now, held_up) {
-            Some(News::Lasting { shards, shard, span }) => {
+            Some(HoldUpReport::Lasting { shards, shard, span }) => {
                 let (why, it) =
                     (replicas[&shard].hold_up(cx).unwrap_or_default(), replicas[&shard].report(cx));
                 tracing::warn!(
@@ -176,7 +176,7 @@ impl Node {
                     "held up for {span:.0?}: {why}; see `embedps status`"
                 );
             }
-            Some(News::Over) => tracing::info!("no shard is held up any more"),
+            Some(HoldUpReport::Over) => tracing::info!("no shard is held up any more"),
             None => {}
         }
     }

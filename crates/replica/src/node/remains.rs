@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub(super) struct Remains {
     inquiries: Inquiries,
     /// By shard, the files that are still in their place.
-    watches: BTreeMap<ShardId, Watch>,
+    watches: BTreeMap<ShardId, ErasureCheck>,
     /// Of the logs that failed their checks. Members that lack them halt.
     traces: Traces,
     /// By shard, the last checkpoint whose end it has asked the disk for, and that read until it is answered.
@@ -33,7 +33,7 @@ fn identity(head: &CheckpointHead) -> Identity {
     (head.replica, head.position)
 }
 
-struct Watch {
+struct ErasureCheck {
     /// The name under which they are reported and purged.
     id: AsideId,
     alarm_at: Time,
@@ -43,12 +43,12 @@ struct Watch {
 
 /// What lies in a shard's place.
 #[derive(Default)]
-struct Left {
+struct LeftoverFiles {
     record: Option<Contents>,
     checkpoint: Option<Contents>,
 }
 
-impl Left {
+impl LeftoverFiles {
     fn iter(&self) -> impl Iterator<Item = &Contents> {
         self.record.iter().chain(&self.checkpoint)
     }
@@ -64,8 +64,8 @@ impl Remains {
         self.inquiries.hear(cx, shard, to, body);
     }
 
-    fn watch(&mut self, cx: &mut Context, shard: ShardId) -> &mut Watch {
-        let new = || Watch { id: AsideId(cx.nonce()), alarm_at: cx.now + PATIENCE, decoded: None };
+    fn watch(&mut self, cx: &mut Context, shard: ShardId) -> &mut ErasureCheck {
+        let new = || ErasureCheck { id: AsideId(cx.nonce()), alarm_at: cx.now + PATIENCE, decoded: None };
         self.watches.entry(shard).or_insert_with(new)
     }
 
@@ -154,12 +154,12 @@ impl Node {
         self.checkpoints.get(&shard).map_or(self.cx.given_up.has_unknown_file(shard), |it| it.end.is_none())
     }
 
-    fn left(&mut self, shard: ShardId) -> Left {
+    fn left(&mut self, shard: ShardId) -> LeftoverFiles {
         let is_unknown = self.has_unknown_file(shard);
         let (cx, head) = (&mut self.cx, self.checkpoints.get(&shard).filter(|_| !is_unknown));
         let record = cx.given_up.contents(shard).cloned();
         if head.is_none() && record.is_none() && !is_unknown {
-            return Left::default();
+            return LeftoverFiles::default();
         }
         let decoded = &mut self.remains.watch(cx, shard).decoded;
         let checkpoint = match head {
@@ -171,7 +171,7 @@ impl Node {
             None if cx.given_up.speaks_for_checkpoint(shard) => record.clone(),
             None => is_unknown.then(Contents::default),
         };
-        Left { record, checkpoint }
+        LeftoverFiles { record, checkpoint }
     }
 
     fn review_place(&mut self, shard: ShardId) {
@@ -248,7 +248,7 @@ impl Node {
         }
         if let Some(own) = unproven {
             let checkpoint = self.checkpoints.get(&shard).map(Contents::of_checkpoint);
-            return self.set_aside(shard, Left { record: Some(own), checkpoint });
+            return self.set_aside(shard, LeftoverFiles { record: Some(own), checkpoint });
         }
         let left = self.left(shard);
         let view = self.replicas[&shard].view(&self.cx);
@@ -269,7 +269,7 @@ impl Node {
         self.with(shard, |replica, _| replica.take_place(proof));
     }
 
-    fn set_aside(&mut self, shard: ShardId, left: Left) {
+    fn set_aside(&mut self, shard: ShardId, left: LeftoverFiles) {
         let Context { env, out, disk, asides, rng, .. } = &mut self.cx;
         let id = || AsideId(crate::context::nonce(rng));
         asides.keep((env, out, disk), (shard, left.record.is_some()), left.iter().cloned().collect(), id);

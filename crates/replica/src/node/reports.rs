@@ -10,7 +10,7 @@ use embedps_protocol::peer::{MapBasis, Note};
 use embedps_protocol::{Claim, ClusterMap, Holder, Loss, ShardId, SignedClaim, Time, Verdict};
 
 use super::discovery::{Announced, Discovery};
-use super::gathering::Gathering;
+use super::gathering::TreeUplink;
 use crate::context::{Context, Env};
 use crate::group::Replica;
 
@@ -34,7 +34,7 @@ impl Reports {
         &mut self,
         cx: &mut Context,
         replicas: &BTreeMap<ShardId, Replica>,
-        (discovery, gathering): (&Discovery, &mut Gathering),
+        (discovery, gathering): (&Discovery, &mut TreeUplink),
         basis: Option<MapBasis>,
         announced: Announced,
     ) {

@@ -8,7 +8,7 @@ use embedps_protocol::{
 };
 
 use super::Node;
-use super::enquirers::Question;
+use super::leader_watchers::Question;
 use crate::asker::{Asker, Route};
 use crate::group::Replica;
 use crate::push::Proposal;
@@ -46,7 +46,7 @@ impl Node {
 
     /// A client's connection has ended. Its arrivals are forgotten only later, since its client has a while to come back.
     pub fn note_closed(&mut self, now: Time, connection: ConnectionId) {
-        self.enquirers.forget(connection);
+        self.leader_watchers.forget(connection);
         self.offers.forget(connection);
         self.cx.env.arrivals.retain(|_, at| now < *at + crate::push::RETRY_PATIENCE);
     }
@@ -195,7 +195,7 @@ impl Node {
             Op::FindLeader { shard } => {
                 if let Some(replica) = self.replicas.get(&shard).filter(|replica| !replica.is_leader()) {
                     let term = replica.leader_for_clients(&self.cx).map(|leader| leader.term);
-                    self.enquirers.remember(asker.connection, Question { shard, id: asker.id, term });
+                    self.leader_watchers.remember(asker.connection, Question { shard, id: asker.id, term });
                 }
                 return self.hand_to(shard, |replica, cx| replica.handle_enquiry(cx, asker));
             }
@@ -361,16 +361,16 @@ impl Node {
         self.hand_to(shard, |replica, cx| replica.submit(cx, asker, proposal))
     }
 
-    /// At each tick. See [`super::enquirers`].
+    /// At each tick. See [`super::leader_watchers`].
     pub(super) fn tell_of_new_leads(&mut self) {
-        if self.enquirers.is_empty() {
+        if self.leader_watchers.is_empty() {
             return;
         }
         let terms = self
             .replicas
             .iter()
             .filter_map(|(shard, it)| Some((*shard, it.leader_for_clients(&self.cx)?.term)));
-        for (connection, Question { shard, id, .. }) in self.enquirers.tick(terms.collect()) {
+        for (connection, Question { shard, id, .. }) in self.leader_watchers.tick(terms.collect()) {
             self.cx.cover("a new leader tells a client");
             let asker =
                 Asker { connection, id, route: Route::Direct, epoch: Epoch::NONE, team: Team::UNCONFINED };

@@ -21,7 +21,7 @@ const CALL_TICKS: u64 = 4;
 const MAX_CALLS: u64 = 4;
 
 #[derive(Default)]
-pub(super) struct Spreading {
+pub(super) struct TreeDownlink {
     /// For each node below this one: the child through which it was last heard, and when.
     ways: BTreeMap<Address, (Address, Time)>,
     /// Answers, each with the child that it goes to.
@@ -34,7 +34,7 @@ pub(super) struct Spreading {
     called: BTreeMap<Address, (u64, u64)>,
 }
 
-impl Spreading {
+impl TreeDownlink {
     pub(super) fn learn_way(&mut self, env: &Env, node: &Address, child: &Address) {
         self.ways.insert(node.clone(), (child.clone(), env.now));
     }

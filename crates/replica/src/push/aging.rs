@@ -28,7 +28,7 @@ const MAX_PARTS: u64 = 32;
 const MAX_AWAITED_PASS_S: u32 = 60;
 
 /// What a leader knows of its shard.
-pub(crate) struct Standing<'a> {
+pub(crate) struct AgingFacts<'a> {
     /// As applied.
     pub(crate) age_s: u32,
     /// At level 1 a sweep cannot lag, so it waits its turn behind the pushes instead.
@@ -146,7 +146,7 @@ impl Aging {
     }
 
     /// The sweep that is due, if any.
-    pub(crate) fn poll(&mut self, now: Time, shard: &Standing) -> Option<Command> {
+    pub(crate) fn poll(&mut self, now: Time, shard: &AgingFacts) -> Option<Command> {
         let sweep = self.last.and_then(Sweep::next_part).or_else(|| self.begin_second(now, shard))?;
         self.last = Some(sweep);
         Some(if self.lag_s == 0 && self.table_lags_s.is_empty() {
@@ -160,7 +160,7 @@ impl Aging {
         })
     }
 
-    fn begin_second(&mut self, now: Time, shard: &Standing) -> Option<Sweep> {
+    fn begin_second(&mut self, now: Time, shard: &AgingFacts) -> Option<Sweep> {
         let is_next = self.last.is_none_or(|last| last.age_s <= shard.age_s);
         if now < self.second_ends || !is_next {
             return None;
@@ -207,7 +207,7 @@ impl Aging {
 mod tests {
     use super::*;
 
-    const IDLE: Standing = Standing {
+    const IDLE: AgingFacts = AgingFacts {
         age_s: 0,
         may_lag: true,
         in_line: None,
@@ -223,12 +223,12 @@ mod tests {
     }
 
     /// Unless the age stands still.
-    fn lag_s(aging: &mut Aging, ms: u64, shard: &Standing) -> Option<u32> {
+    fn lag_s(aging: &mut Aging, ms: u64, shard: &AgingFacts) -> Option<u32> {
         let age_s = aging.last.map_or(0, |last| last.age_s);
-        aging.poll(at(ms), &Standing { age_s, ..*shard }).map(|_| aging.lag_s)
+        aging.poll(at(ms), &AgingFacts { age_s, ..*shard }).map(|_| aging.lag_s)
     }
 
-    fn lag_beside_pushes_s(aging: &mut Aging, ms: u64, shard: &Standing) -> Option<u32> {
+    fn lag_beside_pushes_s(aging: &mut Aging, ms: u64, shard: &AgingFacts) -> Option<u32> {
         aging.logged(at(ms), push(1));
         lag_s(aging, ms, shard)
     }
@@ -248,7 +248,7 @@ mod tests {
     fn a_new_leader_deletes_nothing_until_all_clients_could_be_back() {
         let [idle, busy] = &mut [(); 2].map(|()| Aging::after_election(at(0)));
         assert_eq!([11_999, 12_000].map(|ms| lag_s(idle, ms, &IDLE)), [None, Some(0)]);
-        let shard = Standing { has_older_session: &|| true, ..IDLE };
+        let shard = AgingFacts { has_older_session: &|| true, ..IDLE };
         assert_eq!(
             [11_000, 12_000].map(|ms| lag_beside_pushes_s(busy, ms, &shard)),
             [Some(u32::MAX), Some(0)]
@@ -268,7 +268,7 @@ mod tests {
         let (aging, team) = (&mut settled(), Team::of("ads."));
         aging.turned_away(at(1900), team, push(2).into(), 0);
         assert_eq!(
-            lag_s(aging, 2000, &Standing { may_lag: false, ..IDLE }),
+            lag_s(aging, 2000, &AgingFacts { may_lag: false, ..IDLE }),
             None,
             "level 1 cannot spare a table"
         );
@@ -285,14 +285,14 @@ mod tests {
         let aging = &mut settled();
         assert_eq!(aging.poll(at(9000), &IDLE), None, "sweeps pile up in the log");
         assert_eq!(
-            aging.poll(at(9000), &Standing { age_s: 1, ..IDLE }),
+            aging.poll(at(9000), &AgingFacts { age_s: 1, ..IDLE }),
             Some(Command::Sweep(Sweep::first(2, 1)))
         );
     }
 
     #[test]
     fn a_sweep_lags_by_the_wait_in_line_or_else_takes_its_turn() {
-        let line = |ms, may_lag| Standing { in_line: Some(at(ms)), may_lag, ..IDLE };
+        let line = |ms, may_lag| AgingFacts { in_line: Some(at(ms)), may_lag, ..IDLE };
         let aging = &mut settled();
         assert_eq!(
             [2000, 3000].map(|ms| lag_beside_pushes_s(aging, ms, &line(1999, true))),

@@ -14,7 +14,7 @@ pub(crate) mod stairs;
 mod unanswered;
 pub(crate) mod writers;
 
-pub(crate) use self::aging::{Aging, Granted, Standing};
+pub(crate) use self::aging::{Aging, AgingFacts, Granted};
 pub(crate) use self::awaited::{Arrivals, Attempt, Grant, RETRY_PATIENCE};
 pub(crate) use self::bundles::Bundles;
 pub(crate) use self::proposal::Proposal;

@@ -16,7 +16,7 @@ mod tests;
 
 pub(crate) use self::barriers::Have;
 pub use self::line::{
-    Entry, LineLimits, MeasuredPull, Notice, Prospects, PullLine, Puller, TURN_COST_BYTES, Undelivered,
+    LineLimits, MeasuredPull, Notice, Prospects, PullLine, Puller, QueueOutcome, TURN_COST_BYTES, Undelivered,
 };
 pub use self::permit::{PermittedPull, ReadPermit};
 pub(crate) use self::permits::Permits;

@@ -93,8 +93,8 @@ impl Pull {
 
 #[derive(Default)]
 pub(crate) struct Pulls {
-    waiting: Vec<(Pull, Room)>,
-    gathering: VecDeque<(Ticket, Asker, Room)>,
+    waiting: Vec<(Pull, PullPermit)>,
+    gathering: VecDeque<(Ticket, Asker, PullPermit)>,
     withheld: VecDeque<Withheld>,
     /// The keys of those that wait, and the keys and rows of the others. Read tokens have the second and the third.
     pending_bytes: [usize; 3],
@@ -107,11 +107,11 @@ struct Withheld {
     /// Of the last entry that the answer may reflect.
     index: u64,
     since: Time,
-    room: Room,
+    room: PullPermit,
 }
 
 /// Found for one pull. It counts from when it is handed back with that pull.
-pub(crate) struct Room {
+pub(crate) struct PullPermit {
     bytes: usize,
     account: usize,
     _loan: Loan,
@@ -138,7 +138,7 @@ impl Pulls {
         bytes: usize,
         bound_bytes: usize,
         reserve: &Reserve,
-    ) -> Option<Room> {
+    ) -> Option<PullPermit> {
         let [others_bytes, readers_bytes, further_bytes] = self.pending_bytes;
         let is_reader = route == Route::Reader;
         let is_further = is_reader && readers_bytes > bound_bytes / 2;
@@ -146,10 +146,10 @@ impl Pulls {
             && (!is_further || further_bytes + bytes <= bound_bytes / 8);
         let cover = if is_reader { Reserve::cover_with_half } else { Reserve::cover };
         let _loan = cover(reserve, bytes, bound_bytes).filter(|_| fits)?;
-        Some(Room { bytes, account: usize::from(is_reader) + usize::from(is_further), _loan })
+        Some(PullPermit { bytes, account: usize::from(is_reader) + usize::from(is_further), _loan })
     }
 
-    pub(crate) fn hold(&mut self, pull: Pull, room: Room) {
+    pub(crate) fn hold(&mut self, pull: Pull, room: PullPermit) {
         self.pending_bytes[room.account] += room.bytes;
         self.waiting.push((pull, room));
     }
@@ -160,20 +160,26 @@ impl Pulls {
         self.waiting.drain(..).map(|(pull, _)| pull).collect()
     }
 
-    pub(crate) fn begin_gathering(&mut self, ticket: Ticket, asker: Asker, room: Room) {
+    pub(crate) fn begin_gathering(&mut self, ticket: Ticket, asker: Asker, room: PullPermit) {
         self.pending_bytes[room.account] += room.bytes;
         self.gathering.push_back((ticket, asker, room));
     }
 
     /// Who has asked for these rows, if they are still awaited. Short pulls may be done before earlier ones.
-    pub(crate) fn finish_gathering(&mut self, ticket: Ticket) -> Option<(Asker, Room)> {
+    pub(crate) fn finish_gathering(&mut self, ticket: Ticket) -> Option<(Asker, PullPermit)> {
         let place = self.gathering.iter().position(|(ours, ..)| *ours == ticket)?;
         let (_, asker, room) = self.gathering.remove(place)?;
         self.pending_bytes[room.account] -= room.bytes;
         Some((asker, room))
     }
 
-    pub(crate) fn withhold(&mut self, since: Time, (asker, room): (Asker, Room), answer: Answer, index: u64) {
+    pub(crate) fn withhold(
+        &mut self,
+        since: Time,
+        (asker, room): (Asker, PullPermit),
+        answer: Answer,
+        index: u64,
+    ) {
         self.pending_bytes[room.account] += room.bytes;
         self.withheld.push_back(Withheld { asker, answer, index, since, room });
     }

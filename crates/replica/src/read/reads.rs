@@ -10,7 +10,7 @@ use super::barriers::{Barrier, Barriers, Have};
 use super::changes::{self, ChangeReaders};
 use super::freshness::Proofs;
 use super::permit::ReadPermit;
-use super::pulls::{Pull, Pulls, Room, Wanted};
+use super::pulls::{Pull, PullPermit, Pulls, Wanted};
 use crate::RowJob;
 use crate::asker::Asker;
 use crate::context::{Env, Outbox};
@@ -236,7 +236,7 @@ impl Reads {
         None
     }
 
-    fn find_room(&self, env: &Env, reserve: &Reserve, asker: Asker, bytes: usize) -> Option<Room> {
+    fn find_room(&self, env: &Env, reserve: &Reserve, asker: Asker, bytes: usize) -> Option<PullPermit> {
         self.pulls.find_room(asker.route, bytes, env.queue_bound(env.limits.pending_pull_bytes), reserve)
     }
 

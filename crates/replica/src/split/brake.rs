@@ -15,14 +15,14 @@ pub(super) fn max_backlog_bytes(env: &Env) -> usize {
 }
 
 #[derive(Default)]
-pub(super) struct Brake {
+pub(super) struct PushThrottle {
     behind_since: Option<Time>,
     /// Once the child has been behind for too long, or is too far behind.
     ceiling_ids: Option<usize>,
     holds_until: Time,
 }
 
-impl Brake {
+impl PushThrottle {
     /// After each delivery.
     pub(super) fn hear(&mut self, env: &Env, backlog: Option<Backlog>) {
         self.behind_since = backlog.map(|_| self.behind_since.unwrap_or(env.now));
@@ -52,7 +52,7 @@ mod tests {
     #[test]
     fn pushes_that_outrun_the_child_get_half_of_its_speed_until_it_is_level() {
         let (mut env, mut brake) =
-            (Env::new("a".into(), Limits::default(), Time::default()), Brake::default());
+            (Env::new("a".into(), Limits::default(), Time::default()), PushThrottle::default());
         let (mut ids, mut braked_ticks, mut braked_ids) = (1, 0, 0);
         while ids > 0 {
             env.now = env.now + env.limits.tick;

@@ -8,14 +8,14 @@ use crate::context::Env;
 const PIECES_PER_TICK: usize = 2;
 
 #[derive(Default)]
-pub(crate) struct Chores {
+pub(crate) struct CleanupBudget {
     tick: u64,
     /// How many have asked in that tick, and in the one before.
     askers: usize,
     earlier_askers: usize,
 }
 
-impl Chores {
+impl CleanupBudget {
     /// How much one job may do now.
     pub(crate) fn take_bytes(&mut self, env: &Env) -> usize {
         if std::mem::replace(&mut self.tick, env.ticks) != env.ticks {
@@ -37,7 +37,7 @@ mod tests {
     #[test]
     fn many_replicas_together_get_no_more_than_two() {
         let (mut env, mut chores) =
-            (Env::new("a".into(), Limits::default(), Time::default()), Chores::default());
+            (Env::new("a".into(), Limits::default(), Time::default()), CleanupBudget::default());
         let [one, _, many] = [1, 16, 16].map(|replicas| {
             env.ticks += 1;
             (0..replicas).map(|_| chores.take_bytes(&env)).sum::<usize>() / env.limits.piece_bytes

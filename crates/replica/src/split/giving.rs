@@ -12,8 +12,8 @@ use embedps_protocol::{Bequest, HashRange, Position, Response, ShardId, SplitSte
 use embedps_table::Delivery;
 
 use super::SplitJob;
-use super::courier::Courier;
 use super::run::Run;
+use super::step_sender::StepSender;
 use crate::RowJob;
 use crate::context::{Env, Outbox};
 use crate::disk::Ticket;
@@ -38,16 +38,16 @@ pub(crate) struct Giving {
 struct Attempt {
     child: ShardId,
     range: HashRange,
-    courier: Courier,
+    courier: StepSender,
     run: Option<Run>,
-    seal: Option<Seal>,
+    seal: Option<SplitFence>,
     lifted_seals: u32,
     next_try_at: Time,
     /// Whether the child has said that it is no longer filling: it is open, or `recover` has cancelled it.
     is_child_settled: bool,
 }
 
-struct Seal {
+struct SplitFence {
     position: Position,
     since: Time,
     until: Time,
@@ -201,7 +201,7 @@ impl Attempt {
             out.cover("split: the parent renounces");
             return Some(SplitStep::Renounce { child });
         }
-        let is_broken = |it: &mut Seal| {
+        let is_broken = |it: &mut SplitFence| {
             it.position != view.log().last()
                 || self.run.is_none()
                 || env.stopping
@@ -240,7 +240,7 @@ impl Attempt {
             && may_seal()
         {
             out.cover("split: the parent seals");
-            self.seal = Some(Seal {
+            self.seal = Some(SplitFence {
                 position: view.log().last(),
                 since: env.now,
                 until,
@@ -260,7 +260,8 @@ impl Attempt {
     /// The requests in line are held until the child is open, since they would only be turned away there.
     fn open_child(&mut self, view: &View, out: &mut Outbox, ceded_at: Option<Position>) {
         let env = view.env;
-        let is_over = |it: &mut Seal| ceded_at.is_none() || self.is_child_settled || env.now >= it.until;
+        let is_over =
+            |it: &mut SplitFence| ceded_at.is_none() || self.is_child_settled || env.now >= it.until;
         if let Some(seal) = self.seal.take_if(is_over) {
             tracing::info!(shard = %view.shard(), "pushes have waited {:.0?} for the split", env.now - seal.since);
         }

@@ -9,13 +9,13 @@
 
 mod brake;
 pub(crate) mod chores;
-mod courier;
 pub(crate) mod founding;
 mod giving;
 mod jobs;
 mod pace;
 mod run;
+mod step_sender;
 
-pub(crate) use self::courier::parent_of_connection;
 pub(crate) use self::giving::Giving;
 pub use self::jobs::SplitJob;
+pub(crate) use self::step_sender::parent_of_connection;

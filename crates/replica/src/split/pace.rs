@@ -15,12 +15,12 @@ const LEAST_BYTES_PER_S: u64 = 4 << 20;
 /// From nothing to the most.
 const RISING_TICKS: u64 = 128;
 
-pub(super) struct Pace {
+pub(super) struct SplitRate {
     bytes_per_s: u64,
     next_at: Time,
 }
 
-impl Pace {
+impl SplitRate {
     pub(super) fn new(env: &Env) -> Self {
         Self { bytes_per_s: bounds(env).0, next_at: env.now }
     }
@@ -56,7 +56,7 @@ mod tests {
     #[test]
     fn it_gives_way_to_training_but_never_stops() {
         let mut env = Env::new("a".into(), Limits::default(), Time::default());
-        let mut pace = Pace::new(&env);
+        let mut pace = SplitRate::new(&env);
         let mib_per_s = [false, false, true].map(|is_busy| {
             let mut mib = 0;
             for _ in 0..400 {

@@ -9,9 +9,9 @@ use embedps_protocol::{Bequest, HashRange, Position, Serial, SplitStep, Time};
 use embedps_table::{Delivery, TableSet};
 
 use super::SplitJob;
-use super::brake::{Brake, max_backlog_bytes};
-use super::courier::{Courier, MAX_WINDOW};
-use super::pace::Pace;
+use super::brake::{PushThrottle, max_backlog_bytes};
+use super::pace::SplitRate;
+use super::step_sender::{MAX_WINDOW, StepSender};
 use crate::RowJob;
 use crate::context::{Env, Outbox};
 use crate::disk::Ticket;
@@ -26,12 +26,12 @@ pub(super) struct Run {
     /// The last entry before the last delivery, if that left no change behind, and the tick in which it came.
     level_with: Option<(u64, u64)>,
     /// Of the pass, until it has ended. Changes are not paced, since they must outrun the pushes.
-    pub(super) pace: Option<Pace>,
+    pub(super) pace: Option<SplitRate>,
     began_at: Time,
     /// When the pass made its latest delivery.
     scanned_at: Time,
     roll_call: RollCall,
-    pub(super) brake: Brake,
+    pub(super) brake: PushThrottle,
     /// The rows note their changes only once the child has answered.
     is_flowing: bool,
 }
@@ -49,30 +49,30 @@ fn delivery_bytes(env: &Env) -> usize {
 }
 
 impl Run {
-    pub(super) fn begin(view: &View, out: &mut Outbox, courier: &mut Courier) -> Self {
+    pub(super) fn begin(view: &View, out: &mut Outbox, courier: &mut StepSender) -> Self {
         let mut run = Self {
             next: Serial { run: (view.meta.term, out.ticket().0), number: 0 },
             tables: Arc::default(),
             asked: None,
             level_with: None,
-            pace: Some(Pace::new(view.env)),
+            pace: Some(SplitRate::new(view.env)),
             began_at: view.env.now,
             scanned_at: view.env.now,
             roll_call: RollCall::Due(view.env.now),
             is_flowing: false,
-            brake: Brake::default(),
+            brake: PushThrottle::default(),
         };
         courier.clear();
         run.send_tables(view, out, courier);
         run
     }
 
-    fn send(&mut self, out: &mut Outbox, courier: &mut Courier, bequest: Bequest, payload: Bytes) {
+    fn send(&mut self, out: &mut Outbox, courier: &mut StepSender, bequest: Bequest, payload: Bytes) {
         courier.add(out, SplitStep::Inherit(self.next, bequest), payload);
         self.next = self.next.next();
     }
 
-    fn send_tables(&mut self, view: &View, out: &mut Outbox, courier: &mut Courier) {
+    fn send_tables(&mut self, view: &View, out: &mut Outbox, courier: &mut StepSender) {
         let state = view.machine.state();
         if !Arc::ptr_eq(&self.tables, &state.tables) {
             let changes = std::mem::replace(&mut self.tables, state.tables.clone()).changes_to(&state.tables);
@@ -84,7 +84,7 @@ impl Run {
         &mut self,
         view: &View,
         out: &mut Outbox,
-        courier: &mut Courier,
+        courier: &mut StepSender,
         seal: Option<Position>,
     ) {
         self.send(out, courier, Bequest::State { seal }, view.machine.state().encode_heritage(view.shard()));
@@ -92,7 +92,7 @@ impl Run {
 
     pub(super) fn end_roll_call(&mut self, env: &Env, has_passed: bool) {
         if !has_passed {
-            self.brake = Brake::default();
+            self.brake = PushThrottle::default();
         }
         self.roll_call =
             if has_passed { RollCall::Passed } else { RollCall::Due(env.now + env.election_timeout()) };
@@ -104,7 +104,7 @@ impl Run {
     }
 
     /// Whether so little is left that a seal would be short.
-    pub(super) fn has_converged(&self, env: &Env, courier: &Courier) -> bool {
+    pub(super) fn has_converged(&self, env: &Env, courier: &StepSender) -> bool {
         self.roll_call == RollCall::Passed
             && self.level_with.is_some()
             && (courier.bytes() <= 4 * delivery_bytes(env) || self.brake.is_engaged())
@@ -121,7 +121,7 @@ impl Run {
         &mut self,
         view: &View,
         out: &mut Outbox,
-        courier: &mut Courier,
+        courier: &mut StepSender,
         range: HashRange,
         seal: Option<Position>,
     ) {
@@ -172,7 +172,7 @@ impl Run {
         &mut self,
         env: &Env,
         out: &mut Outbox,
-        courier: &mut Courier,
+        courier: &mut StepSender,
         delivery: Delivery,
     ) {
         let Delivery { payload, growth_bytes, scanned_bytes, is_scanning, backlog } = delivery;

@@ -10,7 +10,7 @@ use embedps_protocol::peer::Body;
 use embedps_protocol::{Command, Entry, ReplicaId, ShardId, Time};
 
 pub(crate) use self::journal::Journal;
-pub(crate) use self::trimming::Needs;
+pub(crate) use self::trimming::TrimLimits;
 use crate::consensus::Log;
 use crate::context::{Disk, Env, Outbox};
 use crate::disk::{AsideId, AsideOp, LogOp, Meta, Record, Ticket};

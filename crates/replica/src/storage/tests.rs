@@ -40,7 +40,7 @@ fn an_entry_stays_for_as_long_as_an_answering_member_lacks_it() {
     scene.hear(3).progress = 2;
     let bases = [1, 2].map(|progress| {
         scene.hear(2).progress = progress;
-        let needs = Needs::of(&scene.view(), 0);
+        let needs = TrimLimits::of(&scene.view(), 0);
         storage.trim(&scene.env, &mut scene.out, &mut scene.disk, scene.engine.log_mut(), needs, (0, 0));
         scene.engine.log().base().index
     });

@@ -10,7 +10,7 @@ use crate::view::View;
 const MAX_NEWEST_WINDOWS: usize = 16;
 
 /// How far the log is of no more use to each who may need it.
-pub(crate) struct Needs {
+pub(crate) struct TrimLimits {
     /// Applied and synced by this replica.
     done: u64,
     answering_have: u64,
@@ -22,7 +22,7 @@ pub(crate) struct Needs {
     is_led: bool,
 }
 
-impl Needs {
+impl TrimLimits {
     pub(crate) fn of(view: &View, covered: u64) -> Self {
         let done = view.machine.applied().min(view.log().synced);
         let others = view.meta.members.others(view.meta.id);
@@ -58,10 +58,10 @@ impl Storage {
         out: &mut Outbox,
         disk: &mut Disk,
         log: &mut Log,
-        needs: Needs,
+        needs: TrimLimits,
         (keep_cache_bytes, keep_log_bytes): (usize, u64),
     ) {
-        let Needs { done, answering_have, all_have, not_new, covered, is_led } = needs;
+        let TrimLimits { done, answering_have, all_have, not_new, covered, is_led } = needs;
         log.evict(if is_led { answering_have } else { all_have }, 0);
         log.evict(not_new, keep_cache_bytes);
         log.evict(

@@ -17,7 +17,7 @@ use embedps_protocol::peer::{Fetch, Parcel, Reached};
 use embedps_protocol::{Position, ReplicaId, Time};
 use embedps_table::Cursor;
 
-use super::{Intake, MAX_PARCELS_UNDER_WAY};
+use super::{MAX_PARCELS_UNDER_WAY, PiecesInFlight};
 use crate::Limits;
 use crate::disk::Meta;
 
@@ -32,7 +32,7 @@ const SLOW_PARCELS_OF_LEADER: u32 = 16;
 #[derive(Default)]
 pub(crate) struct Copy {
     /// From the first parcel on.
-    intake: Option<Intake>,
+    intake: Option<PiecesInFlight>,
     source: Option<ReplicaId>,
     /// From the first request on.
     nonce: Option<u64>,
@@ -68,11 +68,11 @@ struct Request {
 }
 
 impl Copy {
-    pub(crate) fn intake(&self) -> Option<&Intake> {
+    pub(crate) fn intake(&self) -> Option<&PiecesInFlight> {
         self.intake.as_ref()
     }
 
-    pub(crate) fn intake_mut(&mut self) -> Option<&mut Intake> {
+    pub(crate) fn intake_mut(&mut self) -> Option<&mut PiecesInFlight> {
         self.intake.as_mut()
     }
 
@@ -82,7 +82,7 @@ impl Copy {
 
     /// The first parcel has brought the state as of `index`.
     pub(crate) fn begin(&mut self, index: u64) {
-        assert!(self.intake.replace(Intake::new(index)).is_none(), "a copy begins once");
+        assert!(self.intake.replace(PiecesInFlight::new(index)).is_none(), "a copy begins once");
     }
 
     pub(crate) fn is_whole(&self) -> bool {

@@ -6,7 +6,7 @@ use embedps_protocol::{Level, ReplicaId};
 use super::{Copy, Transfers};
 use crate::context::Outbox;
 use crate::link::Links;
-use crate::view::{Peer, Standing, View};
+use crate::view::{Peer, Presence, View};
 
 /// A request allows the rows that the throttle lets through in so many ticks.
 const GRANTED_TICKS: u32 = 2;
@@ -49,7 +49,7 @@ impl Copy {
             };
             self.skip_sources(view.meta, |id| view.peers.get(id).is_some_and(is_deaf));
         }
-        let lively = |id| view.peers.get(id).is_some_and(|peer| peer.standing == Standing::InGroup);
+        let lively = |id| view.peers.get(id).is_some_and(|peer| peer.standing == Presence::InGroup);
         let voters = view.meta.members.voters.iter().map(|voter| voter.id).filter(|id| *id != view.meta.id);
         // The leader has the most to do, so a follower is asked first.
         let first_choice = voters.max_by_key(|id| (lively(*id), Some(*id) != last_leader));

@@ -9,7 +9,7 @@ use crate::disk::Ticket;
 /// Pieces that may wait for the rows at once, however small the window is.
 const MAX_PIECES_IN_FLIGHT: usize = 2;
 
-pub(crate) struct Intake {
+pub(crate) struct PiecesInFlight {
     next: Cursor,
     /// The rows are exact again once the log has been applied up to here.
     newest_stamp: u64,
@@ -19,7 +19,7 @@ pub(crate) struct Intake {
     ends: Vec<(u64, Cursor)>,
 }
 
-impl Intake {
+impl PiecesInFlight {
     pub(crate) fn new(start_index: u64) -> Self {
         Self { next: Cursor::START, newest_stamp: start_index, installing: VecDeque::new(), ends: Vec::new() }
     }

@@ -6,7 +6,7 @@ use embedps_protocol::ShardId;
 use embedps_table::{Cursor, Piece, TableId};
 
 use super::seal::Seal;
-use super::{Intake, Transfers};
+use super::{PiecesInFlight, Transfers};
 use crate::Output;
 use crate::consensus::Log;
 use crate::context::{Env, Outbox};
@@ -17,7 +17,7 @@ use crate::push::writers::Gains;
 const MAX_READS: usize = 12;
 
 pub(crate) struct Load {
-    intake: Intake,
+    intake: PiecesInFlight,
     /// Of the first piece in `reading`.
     next_number: u64,
     reading: VecDeque<Ticket>,
@@ -33,7 +33,7 @@ pub(crate) struct Load {
 impl Load {
     pub(crate) fn new(head: &CheckpointHead) -> Self {
         Self {
-            intake: Intake::new(head.position.index),
+            intake: PiecesInFlight::new(head.position.index),
             next_number: 0,
             reading: VecDeque::new(),
             largest_piece_bytes: 0,
@@ -86,11 +86,11 @@ impl Load {
         self.seal.take().map_or(Gains { unknown, ..Gains::default() }, |seal| seal.gains)
     }
 
-    pub(crate) fn intake(&self) -> &Intake {
+    pub(crate) fn intake(&self) -> &PiecesInFlight {
         &self.intake
     }
 
-    pub(crate) fn intake_mut(&mut self) -> &mut Intake {
+    pub(crate) fn intake_mut(&mut self) -> &mut PiecesInFlight {
         &mut self.intake
     }
 

@@ -26,13 +26,13 @@ use embedps_protocol::ShardId;
 pub(crate) use self::checkpoints::Checkpoints;
 pub(crate) use self::copy::Copy;
 pub(crate) use self::filling::Filling;
-pub(crate) use self::intake::Intake;
+pub(crate) use self::intake::PiecesInFlight;
 pub(crate) use self::load::Load;
 pub(crate) use self::setbacks::Setbacks;
-pub(crate) use self::source::{Means, Source};
+pub(crate) use self::source::{Source, SourceResources};
 pub(crate) use self::speed::CheckpointSpeed;
 pub(crate) use self::throttle::Throttle;
-pub(crate) use self::turns::{Build, Turns};
+pub(crate) use self::turns::{Build, BuildSlots};
 use crate::Limits;
 use crate::context::Env;
 use crate::disk::Ticket;
@@ -54,7 +54,7 @@ pub(crate) struct Transfers {
     pub(crate) checkpoint_speed: CheckpointSpeed,
     pub(crate) sending: Throttle,
     pub(crate) receiving: Throttle,
-    pub(crate) turns: Turns,
+    pub(crate) turns: BuildSlots,
     /// What may be under way to each replica that copies or loads, besides one piece.
     pub(crate) window_bytes: usize,
     /// Pieces that were read ahead, beyond the end of a checkpoint or a damaged piece. How those reads end says nothing.
@@ -79,7 +79,7 @@ impl Transfers {
             checkpoint_speed: CheckpointSpeed::default(),
             sending: Throttle::default(),
             receiving: Throttle::default(),
-            turns: Turns::default(),
+            turns: BuildSlots::default(),
             window_bytes: 0,
             unwanted_reads: BTreeSet::new(),
             checkpoint_room: Reserve::new(limits.all_piece_bytes),

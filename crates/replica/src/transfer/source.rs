@@ -16,7 +16,7 @@ use crate::RowJob;
 use crate::context::{Env, Outbox};
 use crate::disk::Ticket;
 use crate::reserve::{Loan, Reserve};
-use crate::view::{Standing, View};
+use crate::view::{Presence, View};
 
 /// A copier that has taken longer than an election timeout over a parcel next gets one this many times smaller. A whole one
 /// could outlast its patience, and be sent again and again.
@@ -34,7 +34,7 @@ pub(crate) struct Source {
 
 /// What the replica and its node can do for copiers now.
 #[derive(Clone, Copy)]
-pub(crate) struct Means<'a> {
+pub(crate) struct SourceResources<'a> {
     /// One that is not [ready](crate::stage::Stage::is_ready) refuses.
     pub(crate) is_ready: bool,
     /// Whether the node's [`super::Throttle`] lets a piece through.
@@ -111,12 +111,17 @@ impl Source {
     }
 
     /// The parcels and refusals that can leave now.
-    pub(crate) fn serve(&mut self, view: &View, out: &mut Outbox, means: Means) -> Vec<(ReplicaId, Body)> {
+    pub(crate) fn serve(
+        &mut self,
+        view: &View,
+        out: &mut Outbox,
+        means: SourceResources,
+    ) -> Vec<(ReplicaId, Body)> {
         let mut bodies = Vec::new();
         self.chains.retain(|copier, chain| {
             let peer = view.peers.get(*copier);
             // A copier that has finished confirms nothing more.
-            if peer.is_some_and(|it| it.standing != Standing::Away) {
+            if peer.is_some_and(|it| it.standing != Presence::Away) {
                 chain.give_back_room();
             }
             bodies.extend(std::iter::from_fn(|| chain.poll(view, out, means)).map(|body| (*copier, body)));
@@ -140,7 +145,7 @@ impl Chain {
         self.under_way.iter_mut().for_each(|(.., room)| *room = None);
     }
 
-    fn poll(&mut self, view: &View, out: &mut Outbox, means: Means) -> Option<Body> {
+    fn poll(&mut self, view: &View, out: &mut Outbox, means: SourceResources) -> Option<Body> {
         let (env, log, applied) = (view.env, view.log(), view.machine.applied());
         // The copier may have turned to another source.
         if env.now - self.asked_at > env.limits.parcel_timeout {
@@ -230,8 +235,8 @@ mod tests {
 
     const COPIER: ReplicaId = ReplicaId(2);
 
-    fn ready(room: &Reserve) -> Means<'_> {
-        Means { is_ready: true, may_cut: true, room }
+    fn ready(room: &Reserve) -> SourceResources<'_> {
+        SourceResources { is_ready: true, may_cut: true, room }
     }
 
     fn fetch(number: u64, hash: u32, row_bytes: u32) -> Fetch {
@@ -251,7 +256,7 @@ mod tests {
                 fetch.reached.committed = committed;
                 source.take_in(view.env, COPIER, fetch, None, false);
                 matches!(
-                    source.serve(&view, out, Means { is_ready, ..ready(&Reserve::new(1)) })[..],
+                    source.serve(&view, out, SourceResources { is_ready, ..ready(&Reserve::new(1)) })[..],
                     [(_, Body::Parcel { parcel: None, .. })]
                 )
             });

@@ -25,7 +25,7 @@ pub(crate) struct Build {
 }
 
 #[derive(Default)]
-pub(crate) struct Turns {
+pub(crate) struct BuildSlots {
     /// The furthest that each has got, and when. Starting over is no gain.
     best: BTreeMap<ShardId, (Headway, Option<Time>)>,
     last_gain: Option<Time>,
@@ -33,7 +33,7 @@ pub(crate) struct Turns {
     openings: usize,
 }
 
-impl Turns {
+impl BuildSlots {
     pub(crate) fn tick(&mut self, env: &Env, builds: impl Iterator<Item = (ShardId, Build)>) {
         let (before, mut slow) = (std::mem::take(&mut self.best), 0);
         for (shard, Build { headway, asked_at }) in builds {
@@ -80,7 +80,7 @@ mod tests {
 
     #[test]
     fn copies_that_get_nothing_or_keep_starting_over_neither_hold_up_nor_excuse_another() {
-        let (mut env, mut turns) = (Scene::new().env, Turns::default());
+        let (mut env, mut turns) = (Scene::new().env, BuildSlots::default());
         let asked_at = Some(env.now);
         let mut seen = Vec::from_iter((0..20).map(|second| {
             env.now = env.now + Duration::from_secs(1);

@@ -11,14 +11,14 @@ use std::time::Duration;
 
 use embedps_protocol::Time;
 
-pub(crate) struct Arrival {
+pub(crate) struct StartupWait {
     /// `None` once it is over.
     until: Option<Time>,
     /// A node that came with no map has nothing old to serve. It only must not end the wait of others.
     has_past: bool,
 }
 
-impl Arrival {
+impl StartupWait {
     pub(crate) fn new(now: Time, period: Duration, has_past: bool) -> Self {
         Self { until: Some(now + period), has_past }
     }

@@ -4,7 +4,7 @@
 //! Leaders report a claim with each announcement, and the catalog keeps one for each shard in its own log
 //! ([`crate::catalog::Records`]). A replica that has restarted asks for it, and serves nothing until it holds it ([`Probation`]).
 //! A leader is told it with each answer, so a shard that had to start without the catalog is checked later.
-//! Where the catalog itself may be a former one, its nodes give the present one time to speak ([`Arrival`]), and after a reboot
+//! Where the catalog itself may be a former one, its nodes give the present one time to speak ([`StartupWait`]), and after a reboot
 //! they must hear half the nodes of their map ([`Census`]).
 //!
 //! [`Trust`] keeps all of this for one replica. [`rollbacks`] says when a group halts, [`parting`] how former members give way, and
@@ -32,7 +32,7 @@ use std::collections::BTreeMap;
 use embedps_protocol::{Claim, HistoryAge, Level, Loss, Position, ReplicaId, Time};
 
 pub(crate) use self::appends::end_at_promotion;
-pub(crate) use self::arrival::Arrival;
+pub(crate) use self::arrival::StartupWait;
 pub(crate) use self::census::Census;
 pub(crate) use self::early_commit::Accepted;
 use self::early_commit::EarlyCommit;

@@ -38,7 +38,7 @@ const TIMEOUTS_BEFORE_FETCH: u32 = 4;
 const MAX_FETCH_DOUBLINGS: u32 = 4;
 
 /// What the recovering replica knows by itself.
-pub(crate) struct Own<'a> {
+pub(crate) struct OwnEvidence<'a> {
     pub(crate) id: ReplicaId,
     pub(crate) testimony: &'a Testimony,
     pub(crate) members: &'a Membership,
@@ -156,7 +156,7 @@ impl Recovery {
     }
 
     /// Draws the conclusions from all that has been heard.
-    pub(crate) fn advance(&mut self, now: Time, limits: &Limits, own: &Own) -> RecoveryStep {
+    pub(crate) fn advance(&mut self, now: Time, limits: &Limits, own: &OwnEvidence) -> RecoveryStep {
         let step = if self.floor.is_none() {
             self.find_floor(now, limits, own)
         } else {
@@ -211,7 +211,7 @@ impl Recovery {
         self.fetching.as_ref()?.fetched
     }
 
-    fn find_floor(&mut self, now: Time, limits: &Limits, own: &Own) -> RecoveryStep {
+    fn find_floor(&mut self, now: Time, limits: &Limits, own: &OwnEvidence) -> RecoveryStep {
         let mut step = RecoveryStep { meet: self.other_voters(own), ..RecoveryStep::default() };
         self.asked = step.meet.iter().map(|voter| voter.id).collect::<BTreeSet<_>>().into_iter().collect();
         if !self.has_heard_enough(now, limits, own) || self.are_most_rolled_back(own) {
@@ -232,7 +232,7 @@ impl Recovery {
         step
     }
 
-    fn lower_floor(&mut self, own: &Own) {
+    fn lower_floor(&mut self, own: &OwnEvidence) {
         let ahead = self.witnesses.iter().filter(|(_, witness)| witness.least > own.testimony.last);
         self.asked = ahead.map(|(id, _)| *id).collect();
         let heard: Vec<_> = self.witnesses.iter().map(|(id, it)| (*id, &it.newest)).collect();
@@ -243,20 +243,20 @@ impl Recovery {
         }
     }
 
-    fn testimonies<'a>(&'a self, own: &Own<'a>) -> impl Iterator<Item = &'a Testimony> {
+    fn testimonies<'a>(&'a self, own: &OwnEvidence<'a>) -> impl Iterator<Item = &'a Testimony> {
         self.witnesses.values().map(|witness| &witness.newest).chain([own.testimony])
     }
 
     /// The present voters and, because a change of members may be committed though nobody here knows it,
     /// those of any later membership in the best log.
-    fn other_voters(&self, own: &Own) -> Vec<Member> {
+    fn other_voters(&self, own: &OwnEvidence) -> Vec<Member> {
         let best = self.testimonies(own).max_by_key(|testimony| testimony.last).unwrap_or(own.testimony);
         let later = best.memberships.iter().filter(|members| members.index > own.members.index);
         let voters = later.flat_map(|members| &members.voters).chain(&own.members.voters);
         voters.filter(|voter| voter.id != own.id).cloned().collect()
     }
 
-    fn has_heard_enough(&self, now: Time, limits: &Limits, own: &Own) -> bool {
+    fn has_heard_enough(&self, now: Time, limits: &Limits, own: &OwnEvidence) -> bool {
         let heard: Option<Vec<_>> =
             self.asked.iter().map(|id| Some((*id, &self.witnesses.get(id)?.newest))).collect();
         // Even with one replica a group may have moved, and the catalog grown, so a sole voter listens for a while.
@@ -265,18 +265,18 @@ impl Recovery {
     }
 
     /// With a majority known to have lost writes, nobody may have them.
-    fn are_most_rolled_back(&self, own: &Own) -> bool {
+    fn are_most_rolled_back(&self, own: &OwnEvidence) -> bool {
         let others =
             self.witnesses.iter().filter(|(id, it)| it.newest.rolled_back && own.members.is_voter(**id));
         others.count() + usize::from(own.testimony.rolled_back) >= own.members.majority()
     }
 
-    fn are_most_unproven(&self, own: &Own) -> bool {
+    fn are_most_unproven(&self, own: &OwnEvidence) -> bool {
         own.members
             .is_majority(|id| id == own.id || self.witnesses.get(&id).is_some_and(|it| it.newest.unproven))
     }
 
-    fn best_log(&self, own: &Own) -> Position {
+    fn best_log(&self, own: &OwnEvidence) -> Position {
         let needed = self.witnesses.iter().filter(|(id, it)| !is_mere_learner(own.members, **id, &it.newest));
         // A sole voter may have committed its members with no witness holding them.
         needed.map(|(_, witness)| witness.least).fold(own.members.position(), Position::max)
@@ -351,7 +351,7 @@ mod tests {
         let settings =
             Settings { shards: 1, replicas: 3, durability: Durability::Disk, grace: Default::default() };
         let advance = |recovery: &mut Recovery, life| {
-            let own = Own {
+            let own = OwnEvidence {
                 id: ReplicaId(1),
                 testimony: &says(1, 2, life),
                 members: &members,

@@ -3,7 +3,7 @@
 use embedps_protocol::peer::{Body, Testimony};
 use embedps_protocol::{Decline, Member, Membership, Position, ReplicaId, ShardId, Time};
 
-use super::recovery::{Own, Recovery, RecoveryStep};
+use super::recovery::{OwnEvidence, Recovery, RecoveryStep};
 use super::{Census, Trust};
 use crate::consensus::{Log, MAX_INDEX};
 use crate::context::{Env, Outbox};
@@ -43,7 +43,7 @@ impl Trust {
     ) -> Option<RecoveryStep> {
         let testimony = &self.is_recovering().then(|| self.testimony(view, view.meta.id))?;
         let lacks_census = view.shard() == ShardId::CATALOG && !census.is_complete();
-        let own = Own {
+        let own = OwnEvidence {
             id: view.meta.id,
             testimony,
             members: &view.meta.members,

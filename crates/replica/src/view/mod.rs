@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use embedps_protocol::{Address, LeaderHint, Membership, Position, ReplicaId, ShardId, Verdict};
 
-pub(crate) use self::peers::{Peer, Peers, Standing};
+pub(crate) use self::peers::{Peer, Peers, Presence};
 use crate::consensus::{Engine, Log, Role, is_sound};
 use crate::context::{Disk, Env};
 use crate::disk::Meta;

@@ -3,7 +3,7 @@
 use embedps_protocol::peer::Prospects;
 use embedps_protocol::{Address, Member, ReplicaId, ShardId};
 
-use super::{Peer, Standing, View};
+use super::{Peer, Presence, View};
 use crate::consensus::Voters;
 use crate::link::{Delays, Links};
 
@@ -24,7 +24,7 @@ impl<'a> View<'a> {
 
     pub(crate) fn is_present(&self, id: ReplicaId) -> bool {
         let present = |peer: &Peer| {
-            peer.standing == Standing::InGroup && peer.heard_within(self.env.election_timeout(), self.env.now)
+            peer.standing == Presence::InGroup && peer.heard_within(self.env.election_timeout(), self.env.now)
         };
         id == self.meta.id || self.peers.get(id).is_some_and(present)
     }

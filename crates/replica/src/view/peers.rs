@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
-use embedps_protocol::peer::{Body, DiskShortage, Headway, LogRate, Prospects, Room, Status};
+use embedps_protocol::peer::{Body, DiskShortage, Headway, LogRate, MemoryPromise, Prospects, Status};
 use embedps_protocol::{Address, Membership, Position, ReplicaId, Time};
 
 use super::bids::Bids;
@@ -23,7 +23,7 @@ pub(crate) struct Peer {
     pub(crate) silence: Duration,
     /// When it was last heard from again after a silence.
     pub(crate) returned: Option<Time>,
-    pub(crate) standing: Standing,
+    pub(crate) standing: Presence,
     /// Whether the last word was from its node, which does not have it.
     pub(crate) absent: bool,
     /// Since when its node has said that without a break.
@@ -34,7 +34,7 @@ pub(crate) struct Peer {
     /// Of its node.
     pub(crate) map_version: u64,
     pub(crate) prospects: Prospects,
-    pub(crate) room: Room,
+    pub(crate) room: MemoryPromise,
     pub(crate) log_rate: Option<LogRate>,
     pub(crate) disk_shortage: DiskShortage,
     pub(crate) owes_checkpoint: bool,
@@ -82,7 +82,7 @@ pub(crate) struct Peer {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Standing {
+pub(crate) enum Presence {
     InGroup,
     /// Loading, recovering or copying.
     Away,
@@ -93,7 +93,7 @@ pub(crate) enum Standing {
 impl Peer {
     /// Takes in what a note shows of its sender's standing. `timeout` is that of elections.
     pub(crate) fn hear(&mut self, now: Time, timeout: Duration, body: &Body, is_replaceable: bool) {
-        let was_heard = self.standing != Standing::InGroup && self.heard_within(timeout / 2, now);
+        let was_heard = self.standing != Presence::InGroup && self.heard_within(timeout / 2, now);
         if self.heard.is_some() && !self.heard_within(timeout, now) {
             self.returned = Some(now);
         }
@@ -111,13 +111,13 @@ impl Peer {
         // One message may be an old one.
         let is_stuck = self.stuck_since.is_some_and(|since| now - since > timeout) && is_replaceable;
         self.standing = match body {
-            Body::Absent if is_gone => Standing::Lost,
-            Body::Away { .. } if is_stuck => Standing::Lost,
-            Body::Absent | Body::Away { .. } | Body::Joining | Body::Fetch { .. } => Standing::Away,
-            Body::Raft(_) | Body::Status(_) => Standing::InGroup,
+            Body::Absent if is_gone => Presence::Lost,
+            Body::Away { .. } if is_stuck => Presence::Lost,
+            Body::Absent | Body::Away { .. } | Body::Joining | Body::Fetch { .. } => Presence::Away,
+            Body::Raft(_) | Body::Status(_) => Presence::InGroup,
             _ => self.standing,
         };
-        if self.standing != Standing::InGroup {
+        if self.standing != Presence::InGroup {
             (self.fit_since, self.proofless_since) = (None, None);
         }
     }
@@ -170,14 +170,14 @@ impl Peers {
             heard: None,
             silence: Duration::ZERO,
             returned: None,
-            standing: Standing::Away,
+            standing: Presence::Away,
             absent: false,
             absent_since: None,
             reappeared: false,
             out_of_memory: false,
             map_version: 0,
             prospects: Prospects::default(),
-            room: Room::default(),
+            room: MemoryPromise::default(),
             log_rate: None,
             owes_checkpoint: false,
             disk_shortage: DiskShortage::default(),
@@ -235,6 +235,6 @@ impl Peers {
     }
 
     pub(crate) fn is_lost(&self, id: ReplicaId) -> bool {
-        self.get(id).is_some_and(|peer| peer.standing == Standing::Lost)
+        self.get(id).is_some_and(|peer| peer.standing == Presence::Lost)
     }
 }

@@ -3,7 +3,7 @@
 //! As a rule it does not. There is one exception, without which a shard could run for ever with no replica to spare:
 //! a node whose link is the limit, or that has more room than the replica ([`crate::grants::Congestion`]).
 
-use super::{Peer, Peers, Standing};
+use super::{Peer, Peers, Presence};
 use crate::consensus::Voters;
 use crate::context::Env;
 use crate::grants::{Congestion, Need, PERIODS_TO_GAIN, Stopwatch};
@@ -25,12 +25,12 @@ impl Peers {
         need: &mut Need,
     ) {
         let is_fed = |peer: &&mut Peer| match peer.standing {
-            Standing::InGroup => majority.is_some() && peer.heard_within(env.election_timeout(), env.now),
+            Presence::InGroup => majority.is_some() && peer.heard_within(env.election_timeout(), env.now),
             // Only the source of a copy hears of its progress.
-            Standing::Away => peer
+            Presence::Away => peer
                 .progressed
                 .is_some_and(|at| env.now - at < env.limits.congestion_period * PERIODS_TO_GAIN),
-            Standing::Lost => false,
+            Presence::Lost => false,
         };
         // With even the majority far away, the word of each is old. Only falling behind the best then counts.
         let best = machine.members().members().filter_map(|it| Some(self.get(it.id)?.progress)).max();

@@ -53,7 +53,7 @@ struct Manifest {
 /// Entries without their payloads, and where those are.
 type Located = Vec<(Entry, Location)>;
 
-struct Kept {
+struct KeptReplica {
     folder: PathBuf,
     checkpoint: Option<Reader>,
     entries: Run<Location>,
@@ -63,7 +63,7 @@ pub(crate) struct Asides {
     disk: Disk,
     data: PathBuf,
     disk_id: u64,
-    kept: BTreeMap<AsideId, Kept>,
+    kept: BTreeMap<AsideId, KeptReplica>,
 }
 
 impl Asides {
@@ -81,7 +81,7 @@ impl Asides {
         for log in find_aside(disk, data, super::restart::FOLDER) {
             let (id, bytes) = (AsideId(crate::files::random()), byte_len(disk, &log));
             let folder = log.parent().map_or_else(|| log.clone(), Path::to_owned);
-            this.kept.insert(id, Kept { folder, checkpoint: None, entries: Run::default() });
+            this.kept.insert(id, KeptReplica { folder, checkpoint: None, entries: Run::default() });
             found.insert(id, Aside { shard: None, head: None, record: None, is_unreadable: true, bytes });
         }
         Ok((this, found))
@@ -150,7 +150,7 @@ impl Asides {
         located.iter().for_each(|(entry, at)| entries.put(entry.position.index, *at));
         let record = meta.map(|meta| (meta, located.into_iter().map(|(entry, _)| entry).collect()));
         let bytes = byte_len(&self.disk, &folder);
-        self.kept.insert(id, Kept { folder, checkpoint: Some(checkpoint), entries });
+        self.kept.insert(id, KeptReplica { folder, checkpoint: Some(checkpoint), entries });
         Aside { shard: Some(shard), head, record, is_unreadable, bytes }
     }
 
@@ -176,7 +176,7 @@ impl Asides {
     }
 
     fn read_entries(&self, id: AsideId, from: u64, to: u64, max_bytes: usize) -> Option<Vec<Entry>> {
-        let Kept { folder, entries, .. } = self.kept.get(&id)?;
+        let KeptReplica { folder, entries, .. } = self.kept.get(&id)?;
         let skipped = usize::try_from(from.checked_sub(entries.first)?).ok()?;
         let (mut wanted, mut bytes) = (Vec::new(), 0);
         for (at, _) in entries.items.iter().skip(skipped).zip(from..=to) {
@@ -191,7 +191,7 @@ impl Asides {
     }
 
     fn erase(&mut self, id: AsideId) -> Result<()> {
-        let Some(Kept { folder, checkpoint, .. }) = self.kept.remove(&id) else { return Ok(()) };
+        let Some(KeptReplica { folder, checkpoint, .. }) = self.kept.remove(&id) else { return Ok(()) };
         // Half of a damaged log is no worse than the whole. Half of a replica would pass for an unreadable one.
         if checkpoint.is_none() {
             return self.disk.remove_folder(&folder);

@@ -14,7 +14,7 @@ use super::format::{BatchId, Location, Place, decode_directory};
 use super::index::{Index, Run};
 use super::parking::fingerprint;
 use super::reader;
-use super::shelf::{self, Shelf};
+use super::shelf::{self, LogFiles};
 use super::traces;
 use super::writer::Writer;
 use crate::OpenError;
@@ -67,7 +67,7 @@ pub(crate) fn open(
     };
     let (first_file, end) = extent.unwrap_or((1, Place { disk_id, file: 1, offset: 0 }));
     let shelf =
-        Shelf::open(disk, folder, first_file..=end.file, |file| index.parking.keeps(file), file_bytes)?;
+        LogFiles::open(disk, folder, first_file..=end.file, |file| index.parking.keeps(file), file_bytes)?;
     disk.sync(data)?;
 
     let (trust, lives) = (mark.judge(&history), mark.lives());

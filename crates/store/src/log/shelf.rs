@@ -34,7 +34,7 @@ pub(super) fn list(disk: &Disk, folder: &Path) -> Result<Vec<u64>> {
     Ok(numbers)
 }
 
-pub(super) struct Shelf {
+pub(super) struct LogFiles {
     pub(super) disk: Disk,
     folder: PathBuf,
     /// The size at which a file is full.
@@ -55,7 +55,7 @@ pub(super) struct Shelf {
     surplus: u64,
 }
 
-impl Shelf {
+impl LogFiles {
     /// Deletes all files but the live and the parked ones. A spare may hold a torn batch, whose number will be used again.
     ///
     /// The last sound batch says that the files before are not needed, and the chain has found no later batch in those after.
@@ -125,7 +125,7 @@ impl Shelf {
         self.disk.remove(&file_path(&self.folder, self.first)).map(drop)
     }
 
-    /// Opens the first spare for writing, or a new one. It is live after [`Shelf::advance`].
+    /// Opens the first spare for writing, or a new one. It is live after [`LogFiles::advance`].
     pub(super) fn edit_next(&mut self) -> Result<File> {
         let file = self.disk.edit(&file_path(&self.folder, self.next()))?;
         if self.spares == 0 {
@@ -211,7 +211,7 @@ mod tests {
     fn spares_that_lie_unused_are_given_back() {
         let (disk, folder) = (Disk::default(), tempfile::tempdir().unwrap());
         (1..=9).for_each(|number| std::fs::write(file_path(folder.path(), number), "").unwrap());
-        let mut shelf = Shelf::open(&disk, folder.path().into(), 1..=9, |_| false, 1 << 20).unwrap();
+        let mut shelf = LogFiles::open(&disk, folder.path().into(), 1..=9, |_| false, 1 << 20).unwrap();
         let reading = shelf.pin(4);
         shelf.recycle_before(9, |_| false).unwrap();
         assert_eq!(list(&disk, folder.path()).unwrap(), Vec::from_iter(4..=12));

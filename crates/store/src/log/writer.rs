@@ -6,7 +6,7 @@ use embedps_protocol::disk::Record;
 
 use super::format::{BatchId, Contents, Header, Location, Place};
 use super::index::Index;
-use super::shelf::Shelf;
+use super::shelf::LogFiles;
 use crate::files::{BLOCK_BYTES, Buffer, File, Result, random};
 use crate::folder::Identity;
 use crate::mark::Mark;
@@ -21,7 +21,7 @@ const MIN_FILE_SUMMARIES: u64 = 3;
 
 pub(crate) struct Writer {
     pub(super) index: Index,
-    pub(super) shelf: Shelf,
+    pub(super) shelf: LogFiles,
     identity: Identity,
     mark: Mark,
     pub(super) buffer: Buffer,
@@ -39,7 +39,7 @@ impl Writer {
     /// Writes this process's first batch, right over whatever was torn.
     pub(super) fn start(
         identity: Identity,
-        shelf: Shelf,
+        shelf: LogFiles,
         index: Index,
         mark: Mark,
         end: Place,

@@ -19,14 +19,14 @@ use crate::core::{CallId, Skip};
 const PROBED_SHARE: f64 = 0.7;
 const HELD_SHARE: f64 = 0.8;
 
-pub(super) struct Held {
+pub(super) struct HeldPull {
     plan: PullPlan,
     /// When its timeout last began.
     since: Time,
     timeout: Duration,
 }
 
-impl Held {
+impl HeldPull {
     /// When to look again, unless it must start.
     fn drive(&mut self, cx: &mut Context, (shard, leader): (ShardId, Address)) -> Option<Time> {
         self.since = self.since.max(cx.nodes.heard_at(&leader));
@@ -43,7 +43,7 @@ impl Held {
 
 impl Pulls {
     pub(in crate::core) fn hold(&mut self, now: Time, call: CallId, plan: &PullPlan, timeout: Duration) {
-        self.held.insert(call, Held { plan: plan.clone(), since: now, timeout });
+        self.held.insert(call, HeldPull { plan: plan.clone(), since: now, timeout });
     }
 
     /// Starts those that have no line to wait for any more. Call it in each poll.
@@ -52,11 +52,11 @@ impl Pulls {
         cx: &mut Context,
         line_ahead: impl Fn(&Context, CallId, &PullPlan) -> Option<(ShardId, Address)>,
     ) {
-        let is_due = |call: &CallId, held: &mut Held| {
+        let is_due = |call: &CallId, held: &mut HeldPull| {
             let next = line_ahead(cx, *call, &held.plan).and_then(|line| held.drive(cx, line));
             next.inspect(|at| cx.timers.set(Task::Call(*call), *at)).is_none()
         };
-        for (call, Held { plan, since, timeout }) in Vec::from_iter(self.held.extract_if(.., is_due)) {
+        for (call, HeldPull { plan, since, timeout }) in Vec::from_iter(self.held.extract_if(.., is_due)) {
             cx.timers.remove(Task::Call(call));
             self.start(cx, call, &plan, Skip::Nothing, (since, timeout));
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use embedps_protocol::{Address, Op, Time};
 
-use super::{Part, Pulls, Sent};
+use super::{Part, Pulls, SentCopy};
 use crate::core::context::{Attempt, Context, Task, Topic};
 
 /// No node is believed beyond this.
@@ -57,7 +57,7 @@ impl Part {
     }
 }
 
-impl Sent {
+impl SentCopy {
     fn is_queued(&self, now: Time) -> bool {
         self.queued_until.is_some_and(|until| now < until)
     }

@@ -11,7 +11,7 @@ use embedps_protocol::Refusal;
 use crate::core::context::Attempt;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Fate {
+pub(super) enum ChangeOutcome {
     Applied,
     Ignored,
     Unknown,
@@ -58,14 +58,16 @@ impl Copies {
     }
 
     /// The table has since got this version, or is gone. The change `shows` if the table is as that would leave it.
-    pub(super) fn fate(&self, version: Option<u64>, shows: bool) -> Fate {
+    pub(super) fn fate(&self, version: Option<u64>, shows: bool) -> ChangeOutcome {
         let has_changed_once = version == self.tables_version.checked_add(1);
         match (self.is_applied, self.unanswered.is_empty()) {
-            (true, _) => Fate::Applied,
-            (_, true) => Fate::Ignored,
-            _ if shows => Fate::Applied,
-            _ if has_changed_once && !self.unanswered.values().any(|has_key| *has_key) => Fate::Ignored,
-            _ => Fate::Unknown,
+            (true, _) => ChangeOutcome::Applied,
+            (_, true) => ChangeOutcome::Ignored,
+            _ if shows => ChangeOutcome::Applied,
+            _ if has_changed_once && !self.unanswered.values().any(|has_key| *has_key) => {
+                ChangeOutcome::Ignored
+            }
+            _ => ChangeOutcome::Unknown,
         }
     }
 }

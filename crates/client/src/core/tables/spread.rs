@@ -9,13 +9,13 @@ use crate::core::context::{Attempt, Context, Topic};
 /// No request to the leader has this number.
 pub(super) const ATTEMPT: Attempt = 0;
 
-pub(super) enum Spread {
+pub(super) enum LookupBalancer {
     Untried,
     Asked { node: Address, connection: u32, late_at: Time },
     Over,
 }
 
-impl Spread {
+impl LookupBalancer {
     /// Asks a follower if that is due. Returns until when it is waited for, or `None` once it is the leader's turn.
     pub(super) fn drive(&mut self, cx: &mut Context, topic: Topic) -> Option<Time> {
         if let Self::Untried = self {

@@ -71,7 +71,7 @@ pub type MeasuredPull = (Request, usize);
 
 /// What becomes of pulls that have just arrived.
 #[derive(Debug)]
-pub enum Entry {
+pub enum QueueOutcome {
     /// They are to be served now.
     Admitted(Vec<MeasuredPull>),
     /// They wait.
@@ -115,12 +115,12 @@ struct Waiter {
     key_bytes: usize,
     lane: LaneKey,
     ticket: u64,
-    told: Told,
+    told: NoticeState,
 }
 
 /// What a waiting client knows. It lasts through the connection's turns, for as long as any of its pulls waits.
 #[derive(Default)]
-struct Told {
+struct NoticeState {
     since: Time,
     /// The IDs of the pulls that have come since the last notice.
     untold: Vec<u64>,
@@ -163,25 +163,30 @@ impl PullLine {
     }
 
     /// Takes the pulls that have come together on one connection.
-    pub fn enter(&mut self, now: Time, puller: Puller, pulls: Vec<MeasuredPull>) -> Entry {
+    pub fn enter(&mut self, now: Time, puller: Puller, pulls: Vec<MeasuredPull>) -> QueueOutcome {
         let (limits, connection) = (&self.limits, puller.connection);
         if self.waiters.is_empty()
             && self.flights.has_room(limits, self.flights.is_slow(connection))
             && self.flights.room_of(limits, connection) > 0
         {
             self.flights.add(limits, now, connection, pulls.iter().map(|it| it.1).sum());
-            return Entry::Admitted(pulls);
+            return QueueOutcome::Admitted(pulls);
         }
         let own_bytes = self.waiters.get(&connection).map_or(0, |it| it.key_bytes);
         if self.key_bytes >= limits.key_bytes / (1 + usize::from(puller.is_reader))
             || own_bytes >= limits.key_bytes / KEY_PARTS
         {
-            return Entry::Full(pulls);
+            return QueueOutcome::Full(pulls);
         }
         let ids = Vec::from_iter(pulls.iter().filter(|_| puller.takes_notices).map(|it| it.0.id));
         if !self.waiters.contains_key(&connection) {
-            self.enlist(now, puller, pulls.into(), Told { since: now, untold: ids, ..Told::default() });
-            return Entry::Queued;
+            self.enlist(
+                now,
+                puller,
+                pulls.into(),
+                NoticeState { since: now, untold: ids, ..NoticeState::default() },
+            );
+            return QueueOutcome::Queued;
         }
         let waiter = self.waiters.get_mut(&connection).expect("it was just seen");
         waiter.told.untold.extend(ids);
@@ -200,7 +205,7 @@ impl PullLine {
             old.0.id = pull.0.id;
         }
         self.tell_soon(now, connection);
-        Entry::Queued
+        QueueOutcome::Queued
     }
 
     /// Takes out those of the connection's pulls that are picked.
@@ -315,7 +320,7 @@ impl PullLine {
         lane.turn_time * (waiter.ticket - first + 1).min(lane.waiters.len() as u64) as u32
     }
 
-    fn enlist(&mut self, now: Time, puller: Puller, pulls: VecDeque<MeasuredPull>, told: Told) {
+    fn enlist(&mut self, now: Time, puller: Puller, pulls: VecDeque<MeasuredPull>, told: NoticeState) {
         let (connection, bytes) = (puller.connection, pulls.iter().map(|it| it.1).sum::<usize>());
         let size = LANE_BYTES.iter().take_while(|most| bytes > **most).count();
         let key = LaneKey { size, is_reader: puller.is_reader, is_slow: self.flights.is_slow(connection) };
@@ -348,7 +353,7 @@ impl PullLine {
 
     fn tell_soon(&mut self, now: Time, connection: ConnectionId) {
         let waiter = &self.waiters[&connection];
-        let Told { since, untold, renew_at, .. } = &waiter.told;
+        let NoticeState { since, untold, renew_at, .. } = &waiter.told;
         let at = match self.expected_wait(waiter) >= UNTOLD_WAIT {
             _ if untold.is_empty() => *renew_at,
             true => now,

@@ -32,9 +32,9 @@ impl Story {
         story
     }
 
-    fn ask(&mut self, puller: Puller, pull: MeasuredPull) -> Entry {
+    fn ask(&mut self, puller: Puller, pull: MeasuredPull) -> QueueOutcome {
         let entry = self.line.enter(self.now, puller, vec![pull]);
-        if let Entry::Admitted(pulls) = &entry {
+        if let QueueOutcome::Admitted(pulls) = &entry {
             self.left.entry(puller.connection).or_default().bytes += pulls[0].1;
         }
         entry
@@ -109,7 +109,7 @@ fn a_client_that_asks_on_without_reading_gets_no_further_turn_and_only_a_share_o
     let mut story = Story::after_burst(1);
     story.stall_all();
     let queued =
-        (1..).take_while(|id| matches!(story.ask(trainer(0), pull(*id, MIB)), Entry::Queued)).count();
+        (1..).take_while(|id| matches!(story.ask(trainer(0), pull(*id, MIB)), QueueOutcome::Queued)).count();
     assert!(queued > 100 && story.line.key_bytes() < LIMITS.key_bytes / 4);
     story.ask(trainer(1), pull(0, MIB));
     assert_eq!(story.turns_after(1), [1]);

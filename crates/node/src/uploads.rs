@@ -18,7 +18,7 @@ use crate::quota::Pool;
 const TRIAL_LOOKS: u32 = 8;
 const LOOK_PERIOD: Duration = Duration::from_millis(250);
 
-pub(crate) struct Unfinished {
+pub(crate) struct UploadPool {
     all: Pool,
     /// The part of `all` that may be held for any time. Whoever waits for both takes this first.
     lasting: Pool,
@@ -28,52 +28,52 @@ pub(crate) struct Unfinished {
 }
 
 /// What is known of one connection: from which size on its requests are likely to be slow.
-pub(crate) struct Pace(AtomicUsize);
+pub(crate) struct UploadSpeed(AtomicUsize);
 
 /// For one request.
-pub(crate) struct Room {
+pub(crate) struct UploadPermit {
     bytes: usize,
     _all: Option<OwnedSemaphorePermit>,
     lasting: Option<OwnedSemaphorePermit>,
 }
 
-impl Default for Pace {
+impl Default for UploadSpeed {
     fn default() -> Self {
         Self(AtomicUsize::new(usize::MAX))
     }
 }
 
-impl Pace {
+impl UploadSpeed {
     pub(crate) fn is_slow_with(&self, bytes: usize) -> bool {
         bytes >= self.0.load(Relaxed)
     }
 }
 
-impl Unfinished {
+impl UploadPool {
     /// Each half holds one of the largest requests.
     pub(crate) fn new(max_request_bytes: usize) -> Self {
         let (all, lasting) = (Pool::new(2 * max_request_bytes), Pool::new(max_request_bytes));
         Self { all, lasting, door: Pool::new(1), large_bytes: max_request_bytes / 16 }
     }
 
-    pub(crate) async fn take(&self, bytes: usize, is_lasting: bool) -> Room {
+    pub(crate) async fn take(&self, bytes: usize, is_lasting: bool) -> UploadPermit {
         let lasting = if is_lasting { self.lasting.take(bytes).await } else { None };
         let _door = if bytes > self.large_bytes { self.door.take(1).await } else { None };
-        Room { bytes, _all: self.all.take(bytes).await, lasting }
+        UploadPermit { bytes, _all: self.all.take(bytes).await, lasting }
     }
 
     /// Goes on `reading` in `room`. `None` if the request must give way.
     pub(crate) async fn try_out<T>(
         &self,
-        room: &mut Room,
-        pace: &Pace,
+        room: &mut UploadPermit,
+        speed: &UploadSpeed,
         reading: impl Future<Output = T>,
     ) -> Option<T> {
         let (mut reading, mut looks) = (pin!(reading), 0u32);
         loop {
             if let Ok(read) = timeout(LOOK_PERIOD, &mut reading).await {
                 if looks == 0 {
-                    pace.0.fetch_max(2 * room.bytes, Relaxed);
+                    speed.0.fetch_max(2 * room.bytes, Relaxed);
                 }
                 return Some(read);
             }
@@ -82,7 +82,7 @@ impl Unfinished {
             if looks >= TRIAL_LOOKS && room.lasting.is_none() && self.all.free_bytes() == 0 {
                 room.lasting = self.lasting.try_take(room.bytes);
                 if room.lasting.is_none() {
-                    pace.0.store(room.bytes / 2, Relaxed);
+                    speed.0.store(room.bytes / 2, Relaxed);
                     return None;
                 }
             }
@@ -104,11 +104,11 @@ mod tests {
     const TRIAL: Duration = LOOK_PERIOD.saturating_mul(TRIAL_LOOKS + 1);
 
     /// Sends a request until it has arrived, and returns how often that was.
-    async fn send(unfinished: Arc<Unfinished>, pace: Arc<Pace>, bytes: usize, time: Duration) -> u32 {
+    async fn send(uploads: Arc<UploadPool>, speed: Arc<UploadSpeed>, bytes: usize, time: Duration) -> u32 {
         let mut tries = 1;
         loop {
-            let mut room = unfinished.take(bytes, pace.is_slow_with(bytes)).await;
-            if unfinished.try_out(&mut room, &pace, sleep(time)).await.is_some() {
+            let mut room = uploads.take(bytes, speed.is_slow_with(bytes)).await;
+            if uploads.try_out(&mut room, &speed, sleep(time)).await.is_some() {
                 return tries;
             }
             tries += 1;
@@ -117,14 +117,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn quick_requests_pass_slow_ones_and_none_is_sent_more_than_twice() {
-        let unfinished = Arc::new(Unfinished::new(MAX_BYTES));
-        let slow: JoinSet<_> =
-            (0..40).map(|_| send(unfinished.clone(), Arc::default(), 1000, SLOW)).collect();
+        let uploads = Arc::new(UploadPool::new(MAX_BYTES));
+        let slow: JoinSet<_> = (0..40).map(|_| send(uploads.clone(), Arc::default(), 1000, SLOW)).collect();
         // A large one waits until those ahead of it have had their trial, and only the first time.
         for (bytes, trials) in [(100, 1), (MAX_BYTES, 40), (MAX_BYTES, 0), (100, 0)] {
             sleep(LOOK_PERIOD).await;
             let began = Instant::now();
-            assert_eq!(send(unfinished.clone(), Arc::default(), bytes, Duration::ZERO).await, 1);
+            assert_eq!(send(uploads.clone(), Arc::default(), bytes, Duration::ZERO).await, 1);
             assert!(began.elapsed() <= TRIAL * trials, "{bytes} bytes have waited {:?}", began.elapsed());
         }
         assert_eq!(slow.join_all().await.into_iter().max(), Some(2));
@@ -132,19 +131,19 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn no_request_gives_way_while_none_waits() {
-        let unfinished = Arc::new(Unfinished::new(MAX_BYTES));
-        let slow: JoinSet<_> = (0..3).map(|_| send(unfinished.clone(), Arc::default(), 1000, SLOW)).collect();
+        let uploads = Arc::new(UploadPool::new(MAX_BYTES));
+        let slow: JoinSet<_> = (0..3).map(|_| send(uploads.clone(), Arc::default(), 1000, SLOW)).collect();
         assert_eq!(slow.join_all().await, [1; 3]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_connection_that_has_become_quick_waits_for_slow_ones_no_more() {
-        let pace = Arc::new(Pace(AtomicUsize::new(500)));
+        let speed = Arc::new(UploadSpeed(AtomicUsize::new(500)));
         for (bytes, time, is_slow) in
             [(100, Duration::ZERO, true), (1000, SLOW, true), (1000, Duration::ZERO, false)]
         {
-            send(Arc::new(Unfinished::new(MAX_BYTES)), pace.clone(), bytes, time).await;
-            assert_eq!(pace.is_slow_with(1000), is_slow);
+            send(Arc::new(UploadPool::new(MAX_BYTES)), speed.clone(), bytes, time).await;
+            assert_eq!(speed.is_slow_with(1000), is_slow);
         }
     }
 }

@@ -15,7 +15,7 @@ const MAX_QUESTIONS: usize = 1 << 18;
 const CLIENTS_PER_TICK: usize = 75;
 
 #[derive(Default)]
-pub(super) struct Enquirers {
+pub(super) struct LeaderWatchers {
     clients: BTreeMap<ConnectionId, Client>,
     /// By the serial number of their last question.
     order: BTreeMap<u64, ConnectionId>,
@@ -42,7 +42,7 @@ pub(super) struct Question {
     pub(super) term: Option<u64>,
 }
 
-impl Enquirers {
+impl LeaderWatchers {
     /// For a shard of which the node has a replica that does not lead.
     pub(super) fn remember(&mut self, connection: ConnectionId, question: Question) {
         if self.terms.get(&question.shard) != question.term.as_ref() {
@@ -104,9 +104,13 @@ mod tests {
     use super::*;
 
     /// These shards have a leader of term 2, and the others of the first two keep that of term 1.
-    fn tick(enquirers: &mut Enquirers, elected: &[u32]) -> Vec<(u64, u64)> {
+    fn tick(leader_watchers: &mut LeaderWatchers, elected: &[u32]) -> Vec<(u64, u64)> {
         let terms = (0..2).map(|shard| (ShardId(shard), 1 + u64::from(elected.contains(&shard))));
-        enquirers.tick(terms.collect()).into_iter().map(|(connection, it)| (connection.0, it.id)).collect()
+        leader_watchers
+            .tick(terms.collect())
+            .into_iter()
+            .map(|(connection, it)| (connection.0, it.id))
+            .collect()
     }
 
     fn question(shard: u32, id: u64) -> Question {
@@ -115,23 +119,23 @@ mod tests {
 
     #[test]
     fn each_client_hears_once_of_each_lead_and_the_last_to_ask_hears_first() {
-        let mut enquirers = Enquirers::default();
+        let mut leader_watchers = LeaderWatchers::default();
         for (connection, shard, id) in [(1, 0, 10), (2, 0, 20), (3, 0, 30), (1, 1, 11), (1, 0, 12)] {
-            enquirers.remember(ConnectionId(connection), question(shard, id));
+            leader_watchers.remember(ConnectionId(connection), question(shard, id));
         }
-        enquirers.forget(ConnectionId(3));
-        let told = [&[][..], &[0], &[0], &[], &[0, 1]].map(|led| tick(&mut enquirers, led));
+        leader_watchers.forget(ConnectionId(3));
+        let told = [&[][..], &[0], &[0], &[], &[0, 1]].map(|led| tick(&mut leader_watchers, led));
         assert_eq!(told, [vec![], vec![(1, 12), (2, 20)], vec![], vec![], vec![(1, 11)]]);
-        assert_eq!(enquirers.questions, 0);
+        assert_eq!(leader_watchers.questions, 0);
     }
 
     #[test]
     fn a_crowd_is_told_at_a_bounded_pace_and_remembered_within_a_bound() {
-        let mut enquirers = Enquirers::default();
+        let mut leader_watchers = LeaderWatchers::default();
         for id in 0..2 * MAX_QUESTIONS as u64 {
-            enquirers.remember(ConnectionId(id / 64), question(id as u32 % 64, id));
+            leader_watchers.remember(ConnectionId(id / 64), question(id as u32 % 64, id));
         }
-        assert_eq!(enquirers.questions, MAX_QUESTIONS);
-        assert_eq!(tick(&mut enquirers, &[0, 1]).len(), 2 * CLIENTS_PER_TICK);
+        assert_eq!(leader_watchers.questions, MAX_QUESTIONS);
+        assert_eq!(tick(&mut leader_watchers, &[0, 1]).len(), 2 * CLIENTS_PER_TICK);
     }
 }

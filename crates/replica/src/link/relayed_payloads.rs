@@ -28,16 +28,16 @@ const MIN_SHARED_HEADS: usize = 32;
 /// What a payload takes here beside its bytes.
 const OVERHEAD_BYTES: usize = 128;
 
-pub(super) struct Kept {
+pub(super) struct RelayedPayloads {
     last_number: u64,
     /// As an entry node, by their numbers.
-    here: Shelf<u64>,
+    here: PayloadCache<u64>,
     /// As a leader, by their entry node and where they lie in memory. Each is held, so nothing else can come to lie there.
-    elsewhere: Shelf<(usize, usize, Address)>,
+    elsewhere: PayloadCache<(usize, usize, Address)>,
 }
 
 /// Holds payloads up to a bound, and each for a while.
-struct Shelf<K> {
+struct PayloadCache<K> {
     items: BTreeMap<K, Item>,
     free_bytes: usize,
 }
@@ -48,10 +48,14 @@ struct Item {
     ticks_left: u64,
 }
 
-impl Kept {
+impl RelayedPayloads {
     /// `nonce` must be new at each start, so that no number from before fits a later payload.
     pub(super) fn new(bound_bytes: usize, nonce: u64) -> Self {
-        Self { last_number: nonce, here: Shelf::new(bound_bytes), elsewhere: Shelf::new(bound_bytes) }
+        Self {
+            last_number: nonce,
+            here: PayloadCache::new(bound_bytes),
+            elsewhere: PayloadCache::new(bound_bytes),
+        }
     }
 
     /// Keeps the payload of a relayed push, and takes those that the node keeps out of an append.
@@ -114,7 +118,7 @@ fn place(payload: &Bytes, node: &Address) -> (usize, usize, Address) {
     (payload.as_ptr().addr(), payload.len(), node.clone())
 }
 
-impl<K: Ord> Shelf<K> {
+impl<K: Ord> PayloadCache<K> {
     fn new(bound_bytes: usize) -> Self {
         Self { items: BTreeMap::new(), free_bytes: bound_bytes }
     }
@@ -159,7 +163,7 @@ mod tests {
     const BOUND_BYTES: usize = 2000;
 
     /// Returns the payload as the leader has it.
-    fn relay(entry_node: &mut Kept, leader: &mut Kept, byte: u8) -> Bytes {
+    fn relay(entry_node: &mut RelayedPayloads, leader: &mut RelayedPayloads, byte: u8) -> Bytes {
         let tag = PushTag { session: SessionId { index: 0, key: 0 }, sequence: 0, answered_below: 0 };
         let received = Bytes::from(vec![byte; 60_000]);
         let (shard, batch) = (ShardId(0), received.slice(..1000));
@@ -192,14 +196,14 @@ mod tests {
         note(Body::Raft(RaftMessage { entries, ..RaftMessage::empty_append(1, Position::default()) })).1
     }
 
-    fn sent(leader: &mut Kept, to: &str, mut note: Note) -> Note {
+    fn sent(leader: &mut RelayedPayloads, to: &str, mut note: Note) -> Note {
         leader.send(&to.into(), &mut note);
         note
     }
 
     #[test]
     fn a_payload_is_left_out_once_and_only_for_the_node_that_keeps_it() {
-        let [mut entry_node, mut leader] = [1, 2].map(|nonce| Kept::new(BOUND_BYTES, nonce << 32));
+        let [mut entry_node, mut leader] = [1, 2].map(|nonce| RelayedPayloads::new(BOUND_BYTES, nonce << 32));
         for byte in 0..5 {
             let relayed = relay(&mut entry_node, &mut leader, byte);
             let beyond_the_bound = relay(&mut entry_node, &mut leader, 9);
@@ -216,11 +220,12 @@ mod tests {
     #[test]
     fn an_append_ends_before_a_payload_that_has_expired_or_was_kept_before_a_restart() {
         for has_restarted in [false, true] {
-            let [mut entry_node, mut leader] = [1, 2].map(|nonce| Kept::new(BOUND_BYTES, nonce << 32));
+            let [mut entry_node, mut leader] =
+                [1, 2].map(|nonce| RelayedPayloads::new(BOUND_BYTES, nonce << 32));
             let (relayed, direct) = (relay(&mut entry_node, &mut leader, 1), Bytes::from("direct"));
             let mut note = sent(&mut leader, "entry", append(&[&direct, &relayed, &direct]));
             if has_restarted {
-                entry_node = Kept::new(BOUND_BYTES, 3 << 32);
+                entry_node = RelayedPayloads::new(BOUND_BYTES, 3 << 32);
                 relay(&mut entry_node, &mut leader, 2);
             } else {
                 (0..KEPT_TICKS).for_each(|_| entry_node.tick());

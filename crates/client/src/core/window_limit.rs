@@ -26,7 +26,7 @@ const PROMPT_DIVISOR: u32 = 8;
 const MAX_GROWTH: f64 = 2.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Pace {
+pub(super) enum WindowLimit {
     /// It has had only so many answers, and none was late.
     Unproven(u32),
     Free,
@@ -39,13 +39,13 @@ pub(super) enum Pace {
     },
 }
 
-impl Default for Pace {
+impl Default for WindowLimit {
     fn default() -> Self {
         Self::Unproven(0)
     }
 }
 
-impl Pace {
+impl WindowLimit {
     /// Pushes have queued for so long at a leader that is in reach.
     pub(super) fn note_queue(&mut self, now: Time, queue_time: Duration, target: Duration) {
         let parts = match *self {
@@ -97,16 +97,16 @@ mod tests {
     const TARGET: Duration = Duration::from_secs(2);
 
     /// A worker keeps its window of 16 full, and the shard takes these times for one push after another. Returns their waits.
-    fn waits(times_ms: impl Iterator<Item = u64>) -> Vec<(Duration, Pace)> {
-        let (mut pace, mut now, mut window) = (Pace::Free, Time::default(), VecDeque::new());
+    fn waits(times_ms: impl Iterator<Item = u64>) -> Vec<(Duration, WindowLimit)> {
+        let (mut limit, mut now, mut window) = (WindowLimit::Free, Time::default(), VecDeque::new());
         Vec::from_iter(times_ms.map(|ms| {
-            while window.len() < 16 && !pace.holds_back(window.len(), true) {
+            while window.len() < 16 && !limit.holds_back(window.len(), true) {
                 window.push_back((now, window.len() + 1));
             }
             let (admitted, depth) = window.pop_front().expect("the shard is left idle");
             now = now + Duration::from_millis(ms);
-            pace.note_answer(now, now - admitted, depth, TARGET);
-            (now - admitted, pace)
+            limit.note_answer(now, now - admitted, depth, TARGET);
+            (now - admitted, limit)
         }))
     }
 
@@ -114,23 +114,23 @@ mod tests {
     fn pushes_to_a_slow_shard_come_to_take_the_target_and_the_window_returns_with_its_speed() {
         let waits = waits([400; 60].into_iter().chain([5; 10]));
         assert!(waits[40..60].iter().all(|(wait, _)| *wait <= TARGET), "{waits:?}");
-        assert_eq!(waits[69].1, Pace::Free);
+        assert_eq!(waits[69].1, WindowLimit::Free);
     }
 
     #[test]
     fn a_burst_of_prompt_answers_ends_the_limit_only_if_it_lasts() {
-        let (mut pace, began, prompt) = (Pace::Free, Time::default(), Duration::from_millis(5));
-        pace.note_queue(began, 10 * TARGET, TARGET);
-        assert!(pace.holds_back(1, true));
-        pace.note_answer(began + TARGET / 2, prompt, 1, TARGET);
-        assert!(pace.holds_back(MIN_PARTS, true));
-        pace.note_answer(began + TARGET, prompt, 1, TARGET);
-        assert_eq!(pace, Pace::Free);
+        let (mut limit, began, prompt) = (WindowLimit::Free, Time::default(), Duration::from_millis(5));
+        limit.note_queue(began, 10 * TARGET, TARGET);
+        assert!(limit.holds_back(1, true));
+        limit.note_answer(began + TARGET / 2, prompt, 1, TARGET);
+        assert!(limit.holds_back(MIN_PARTS, true));
+        limit.note_answer(began + TARGET, prompt, 1, TARGET);
+        assert_eq!(limit, WindowLimit::Free);
     }
 
     #[test]
     fn an_outage_leaves_the_window_whole() {
         let waits = waits([5, 30_000].into_iter().chain([5; 40]));
-        assert!(waits.iter().all(|(_, pace)| !pace.holds_back(16, true)), "{waits:?}");
+        assert!(waits.iter().all(|(_, limit)| !limit.holds_back(16, true)), "{waits:?}");
     }
 }

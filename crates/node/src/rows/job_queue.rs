@@ -1,7 +1,7 @@
 //! Hands one shard's row jobs out to threads, a step at a time, so that the outcome is that of running them in order.
 //!
 //! Jobs run in order, one at a time, and small pushes many in one step. Visiting stripes costs more than that, so a line does it
-//! only once one thread has fallen behind and it has been [given another](Line::share), and until it has caught up.
+//! only once one thread has fallen behind and it has been [given another](JobQueue::share), and until it has caught up.
 //!
 //! A push, a pull or a large cut then begins in order. A thread takes a stripe through all the jobs that have begun, in that order, so
 //! the stripes do not wait for each other. Any other job waits until they are through with all. Results leave in order. No step waits for another, unless both divide a table into stripes: a
@@ -32,11 +32,11 @@ const BEHIND_BYTES: usize = 5 << 19;
 /// Any job takes about as long as a push of this size.
 const MIN_JOB_BYTES: usize = 8 << 10;
 
-pub(super) struct Line {
+pub(super) struct JobQueue {
     waiting: VecDeque<RowJob>,
     /// Away while a job begins.
     worker: Option<Box<RowWorker>>,
-    begun: VecDeque<Begun>,
+    begun: VecDeque<RunningJob>,
     /// A bit for each stripe that a thread is in.
     taken: u32,
     /// Whether pushes and pulls visit stripes.
@@ -49,7 +49,7 @@ pub(super) struct Line {
     readers_tickets: BTreeSet<Ticket>,
 }
 
-pub(super) struct Begun {
+pub(super) struct RunningJob {
     job: Job,
     /// A bit for each stripe that it is not through with.
     stripes: u32,
@@ -91,9 +91,9 @@ enum Work {
     },
 }
 
-/// A step that has been run, for [`Line::handle_done`].
+/// A step that has been run, for [`JobQueue::handle_done`].
 pub(super) enum Done {
-    Began { worker: Box<RowWorker>, jobs: Vec<Begun> },
+    Began { worker: Box<RowWorker>, jobs: Vec<RunningJob> },
     Visited { stripe: usize, jobs: Vec<(u64, Arc<BegunJob>)> },
 }
 
@@ -111,7 +111,7 @@ impl Step {
                             (Job::Visiting(Arc::new(job)), stripes, open)
                         }
                     };
-                    Begun { job, stripes, open, bytes, kind: self.kind }
+                    RunningJob { job, stripes, open, bytes, kind: self.kind }
                 };
                 let jobs = jobs.into_iter().map(begin).collect();
                 Done::Began { jobs, worker }
@@ -124,7 +124,7 @@ impl Step {
     }
 }
 
-impl Line {
+impl JobQueue {
     pub(super) fn new(worker: RowWorker) -> Self {
         let worker = Some(Box::new(worker));
         Self {
@@ -396,10 +396,11 @@ mod tests {
         for (seed, first) in (0..40).flat_map(|seed| (2..390).step_by(6).map(move |first| (seed, first))) {
             let (mut jobs, mut worker) = (jobs(seed), RowWorker::default());
             jobs.by_ref().take(first).for_each(|job| drop(worker.run(job)));
-            let mut line = Line::new(worker);
+            let mut line = JobQueue::new(worker);
             jobs.take(5).for_each(|job| line.handle_job(job));
             line.handle_job(RowJob::Gather { ticket: Ticket(0), keys: Default::default() });
-            let describe = |line: &Line| Vec::from_iter(line.waiting.iter().map(|job| format!("{job:?}")));
+            let describe =
+                |line: &JobQueue| Vec::from_iter(line.waiting.iter().map(|job| format!("{job:?}")));
             let before = describe(&line);
             let Some(behind) = line.put_off_pulls() else {
                 assert_eq!(describe(&line), before);
@@ -418,7 +419,7 @@ mod tests {
 
     #[test]
     fn stripes_are_visited_only_from_when_a_line_is_behind_until_it_has_caught_up() {
-        let mut line = Line::new(RowWorker::new(Striping { stripes: 4, min_rows: 0 }));
+        let mut line = JobQueue::new(RowWorker::new(Striping { stripes: 4, min_rows: 0 }));
         jobs(0).take(2).for_each(|job| line.handle_job(job));
         let ids = Vec::from_iter((0..10_000u64).flat_map(u64::to_le_bytes));
         let batch = [&Action::Update.header(TableId(1), 2, 10_000)[..], &ids, &[0; 80_000]].concat();
@@ -441,7 +442,8 @@ mod tests {
     fn pieces_that_are_cut_beside_pushes_make_an_exact_copy() {
         let mut overlaps = 0;
         for seed in 0..40 {
-            let mut line = Line::new(RowWorker::new(Striping { stripes: 2 << (seed % 4), min_rows: 100 }));
+            let mut line =
+                JobQueue::new(RowWorker::new(Striping { stripes: 2 << (seed % 4), min_rows: 100 }));
             let (mut plain, mut dice, mut pieces) = (RowWorker::default(), seed, Vec::<Piece>::new());
             let mut ours = jobs(seed).zip(jobs(seed));
             // The first two jobs have no index.
@@ -518,7 +520,8 @@ mod tests {
             let mut plain = RowWorker::default();
             let expected: Vec<_> = jobs(seed).filter_map(|job| plain.run(job)).collect();
 
-            let mut line = Line::new(RowWorker::new(Striping { stripes: 2 << (seed % 4), min_rows: 100 }));
+            let mut line =
+                JobQueue::new(RowWorker::new(Striping { stripes: 2 << (seed % 4), min_rows: 100 }));
             jobs(seed).for_each(|job| line.handle_job(job));
             let (mut running, mut results, mut dice) = (Vec::new(), Vec::new(), seed);
             while line.len() > 0 {

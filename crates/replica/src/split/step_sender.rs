@@ -22,8 +22,8 @@ pub(crate) fn parent_of_connection(connection: u64) -> Option<ShardId> {
 }
 
 #[derive(Default)]
-pub(super) struct Courier {
-    unanswered: VecDeque<Errand>,
+pub(super) struct StepSender {
+    unanswered: VecDeque<PendingStep>,
     /// So many of them have been sent since it last went back to the first.
     sent: usize,
     /// How much of the window is closed, in parts of a step. Each answer opens one.
@@ -36,14 +36,14 @@ pub(super) struct Courier {
     waiting_since: Time,
 }
 
-struct Errand {
+struct PendingStep {
     id: u64,
     step: SplitStep,
     payload: Bytes,
     declined_at: Option<Time>,
 }
 
-impl Courier {
+impl StepSender {
     pub(super) fn len(&self) -> usize {
         self.unanswered.len()
     }
@@ -61,7 +61,7 @@ impl Courier {
     }
 
     pub(super) fn add(&mut self, out: &mut Outbox, step: SplitStep, payload: Bytes) {
-        self.unanswered.push_back(Errand { id: out.ticket().0, step, payload, declined_at: None });
+        self.unanswered.push_back(PendingStep { id: out.ticket().0, step, payload, declined_at: None });
     }
 
     /// Returns the step that has been answered, and what the child was after it. That settles the steps before it too.
@@ -81,7 +81,7 @@ impl Courier {
         self.timeouts = self.timeouts.saturating_sub(1);
         self.closed_parts = self.closed_parts.saturating_sub(1);
         let tenancy = if let Answer::Tenancy(tenancy) = answer { Some(*tenancy) } else { None };
-        self.unanswered.drain(..=at).next_back().map(|errand| (errand.step, tenancy))
+        self.unanswered.drain(..=at).next_back().map(|pending| (pending.step, tenancy))
     }
 
     /// Sends what is due.
@@ -98,7 +98,7 @@ impl Courier {
         }
         let node = self.node.get_or_insert_with(|| voters[(self.tries - 1) % voters.len()].node.clone());
         let (connection, epoch) = (!u64::from(view.shard().0), Epoch::of(Some(range)));
-        for Errand { id, step, payload, declined_at } in self.unanswered.range_mut(self.sent..end) {
+        for PendingStep { id, step, payload, declined_at } in self.unanswered.range_mut(self.sent..end) {
             let op = Op::Split { shard, step: step.clone().into(), payload: payload.clone() };
             out.send(
                 node,

@@ -24,7 +24,7 @@ const LATE_AFTER: Duration = Duration::from_millis(100);
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
-pub(crate) struct Room(Arc<Shared>);
+pub(crate) struct BytePool(Arc<Shared>);
 
 struct Shared {
     bytes: usize,
@@ -43,19 +43,19 @@ struct Waiter {
 
 /// Ends a wait when it is dropped.
 struct Waiting<'a> {
-    room: &'a Room,
+    room: &'a BytePool,
     number: u64,
 }
 
 /// One call's part of a room.
-pub(crate) struct Share {
-    room: Room,
+pub(crate) struct BytePermit {
+    room: BytePool,
     permit: OwnedSemaphorePermit,
 }
 
 struct Unsent {
     bytes: Bytes,
-    _share: Arc<Share>,
+    _share: Arc<BytePermit>,
 }
 
 impl AsRef<[u8]> for Unsent {
@@ -64,20 +64,20 @@ impl AsRef<[u8]> for Unsent {
     }
 }
 
-impl Room {
+impl BytePool {
     pub(crate) fn new(bytes: usize) -> Self {
         let (waiters, next_number) = Default::default();
         Self(Arc::new(Shared { bytes, free: Semaphore::new(bytes).into(), waiters, next_number }))
     }
 
-    pub(crate) async fn take(&self, bytes: usize) -> Result<Share, Status> {
+    pub(crate) async fn take(&self, bytes: usize) -> Result<BytePermit, Status> {
         let (free, count) = (&self.0.free, u32::try_from(bytes).map_err(|_| overloaded())?);
         let mut permit = free.clone().try_acquire_many_owned(count).ok();
         if permit.is_none() && self.make_way(bytes) {
             let handed_over = timeout(HANDOVER_PATIENCE, free.clone().acquire_many_owned(count)).await;
             permit = handed_over.ok().and_then(Result::ok);
         }
-        Ok(Share { room: self.clone(), permit: permit.ok_or_else(overloaded)? })
+        Ok(BytePermit { room: self.clone(), permit: permit.ok_or_else(overloaded)? })
     }
 
     /// Nobody gives way in vain.
@@ -106,7 +106,7 @@ impl Room {
     }
 }
 
-impl Share {
+impl BytePermit {
     /// Waits for `work`, or drops it and fails if the call has to give way.
     pub(crate) async fn wait_for<T>(&self, work: impl Future<Output = T>) -> Result<T, Status> {
         let (stay, must_give_way) = oneshot::channel();
@@ -135,7 +135,7 @@ impl Drop for Waiting<'_> {
 
 /// For a service that puts its share among its response's extensions.
 pub(crate) async fn hold_until_sent(mut response: Response) -> Response {
-    match response.extensions_mut().remove::<Arc<Share>>() {
+    match response.extensions_mut().remove::<Arc<BytePermit>>() {
         Some(share) => share.hold_until_sent(response),
         None => response,
     }
@@ -153,8 +153,8 @@ mod tests {
 
     use super::*;
 
-    async fn full_of_waiters() -> (Room, Vec<JoinHandle<Result<(), Status>>>) {
-        let (room, mut calls) = (Room::new(400), Vec::new());
+    async fn full_of_waiters() -> (BytePool, Vec<JoinHandle<Result<(), Status>>>) {
+        let (room, mut calls) = (BytePool::new(400), Vec::new());
         for _ in 0..4 {
             let share = room.take(100).await.unwrap();
             calls.push(tokio::spawn(async move { share.wait_for(pending()).await }));

@@ -46,6 +46,7 @@ nav:
       - securing.md
       - monitoring.md
       - recovery.md
+      - upgrading.md
       - containers.md
       - kubernetes.md
       - ray.md
@@ -56,6 +57,9 @@ nav:
       - reference/ray.md
       - reference/commands.md
       - reference/errors.md
+      - reference/placement.md
+      - reference/recover.md
+      - reference/earlier-upgrades.md
       - Security model: repository/SECURITY.md
       - repository/CHANGELOG.md
       - repository/CONTRIBUTING.md

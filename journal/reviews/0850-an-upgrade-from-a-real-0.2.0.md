@@ -1,6 +1,6 @@
 # 0850: An upgrade from a real 0.2.0
 
-Nobody had tried one since the fixes began. So 0.2.0 was built, wrote data with its own Python package, and was upgraded by the [instructions](../../docs/operations.md#upgrade). Each case ran once, with real processes on one machine. **No row was lost or changed, and no batch counted twice.**
+Nobody had tried one since the fixes began. So 0.2.0 was built, wrote data with its own Python package, and was upgraded by the [instructions](../../docs/upgrading.md). Each case ran once, with real processes on one machine. **No row was lost or changed, and no batch counted twice.**
 
 **The data.** Eight tables: all five optimizers, weight decay, float16, a lifetime, deleted rows and a changed rate. Two named writers pushed numbered batches.
 

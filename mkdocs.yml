@@ -53,10 +53,15 @@ nav:
   - Reference:
       - reference/embedps.md
       - reference/torch.md
-      - reference/save-and-load.md
       - reference/ray.md
       - reference/commands.md
       - reference/errors.md
+      - reference/pytorch-rules.md
+      - reference/save-and-load.md
+      - reference/client-rules.md
+      - reference/table-rules.md
+      - reference/snapshot-rules.md
+      - reference/follower-rules.md
       - reference/placement.md
       - reference/recover.md
       - reference/earlier-upgrades.md

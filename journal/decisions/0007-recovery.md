@@ -1,5 +1,7 @@
 # 0007: A rebooted replica takes a floor, and copies no log
 
+> **Partly superseded** by [0025](0025-lives.md), which numbers a replica's lives after all. The floor remains.
+
 **Problem.** After a reboot a disk may be an old one. Its replica may have forgotten a vote, or an entry that it
 confirmed, and messages from its earlier life may still be on their way.
 

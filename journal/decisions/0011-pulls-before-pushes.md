@@ -1,5 +1,7 @@
 # 0011: A backlog of pushes must wait where it costs nothing
 
+> **Partly superseded** by [0060](0060-grants.md) for what a leader admits, by [0059](0059-bounded-lag.md) for the worker's window, and by [0062](0062-delay.md) for slow leaders.
+
 **Problem.** With three replicas in memory at about 60% of the cores, pausing a node made steps wait up to 540 ms. Not
 during the election: hedged pulls got through that in 30 ms. The waits began when it *ended*. Half a second of pushes
 then reached the new leaders at once, every node ran flat out, and each pull took 40 to 130 ms behind that work. A step

@@ -1,5 +1,7 @@
 # 0017: Checkpoints are paced, and give way to a busy disk
 
+> **Partly superseded** by [0018](0018-checkpoint-deadlines.md) and [4632](4632-checkpoints-as-fast-as-the-log.md), which decide when a checkpoint is due. Checkpoints are still paced.
+
 **Problem.** A checkpoint shortens the log that a restart must read, but shares the disk with the log that every push
 waits for. In the standard job one round over all replicas writes 14 GB. Every 45 s, that is 310 MB/s, on a disk that
 sustains 490.

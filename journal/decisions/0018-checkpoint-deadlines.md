@@ -1,5 +1,7 @@
 # 0018: The log says when a checkpoint is due
 
+> **Partly superseded** by [4632](4632-checkpoints-as-fast-as-the-log.md). With a log, a checkpoint is now put off until the log has grown by most of the rows' size.
+
 **Problem.** On a disk that is the limit, checkpoints every 45 s were 41 to 59% of what was written
 ([017](0017-checkpoint-pace.md)). And the log's default bound was at most 16 GiB, so a node with 100 GB of rows would have
 written all of them for every 14 GB of pushes.

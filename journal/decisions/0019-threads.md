@@ -1,5 +1,7 @@
 # 0019: Each shard's rows have a task, and sockets use epoll
 
+> **Partly superseded** by [0069](0069-stripes.md) and [1750](1750-read-permits-and-one-intake.md). Several threads may work on one shard, and ordinary pulls bypass the deciding task.
+
 **Problem.** One task decides, and hands row work to a task for each shard. That costs a hand-over, and the rows may have
 left the cache by the time their turn comes. The other way is to run each job to completion where it is decided.
 

@@ -1,5 +1,7 @@
 # 0020: Row lifetimes
 
+> **Partly superseded** by [3030](3030-sweeps-lag-behind-waiting-pushes.md) for when rows expire, and by [1720](1720-altering-a-table.md), since a definition can now change.
+
 A table fed by a live stream grows for ever, mostly with IDs seen once. It needs admission, expiry and deletion. The
 constraint comes from [copies](0006-copies-outside-raft.md): their pieces are cut at different places in the log, so what
 an entry does to a row may depend only on the entry, the replicated state, and that row's own piece.

@@ -1,5 +1,7 @@
 # 0022: PyTorch: when to push, and how much
 
+> **Superseded** by [1310](1310-step-pushes.md) and [4300](4300-the-sealed-stand-in.md). The optimizer's `step()` now pushes. [4822](4822-merging-the-ranks.md) lets the ranks merge their gradients.
+
 ## The problem
 
 In PyTorch, `backward()` adds to `.grad` and `optimizer.step()` uses it. Here the optimizer is on the servers, and

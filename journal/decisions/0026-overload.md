@@ -1,5 +1,7 @@
 # 0026: A slow disk must not be given more
 
+> **Partly superseded** by [0059](0059-bounded-lag.md) for the worker's window, and by [0060](0060-grants.md) for the leader's credit.
+
 **Problem.** Unpaced workers on a slow disk waited for seconds, and some steps failed. We had suspected the writes left
 from filling the table. They are not needed: with the disk held to 100 MB/s by a control group, the cluster fell to a
 tenth of what that allows. Four things fed each other.

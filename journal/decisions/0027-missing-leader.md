@@ -1,5 +1,7 @@
 # 0027: Slack around a missing leader
 
+> **Partly superseded** by [0063](0063-elections-by-rank.md). Voters now stand by rank, so votes do not split.
+
 **Problem.** With a leader paused, the longest acknowledgement was 994 ms against a limit of a second, and in memory
 mode all six of its replicas were copied anew. A node that is cut off had not been measured.
 

@@ -1,5 +1,7 @@
 # 0030: Idle replicas speak less often, and never sleep
 
+> **Partly superseded** by [4602](4602-a-tree-to-the-catalog.md). In a large cluster, reports reach the catalog through a tree.
+
 **Problem.** An idle node should use under 2% of a core, with 512 shards of 3 replicas on 128 nodes. Every replica asked
 for a freshness proof 40 times a second, and every node reported to the catalog twice a second.
 

@@ -1,5 +1,7 @@
 # 0031: One message for each replica set
 
+> **Superseded** by [0066](0066-entry-node.md), which chooses one entry node for each replica set, and by [0056](0056-link.md), whose turns do the pacing.
+
 **Problem.** A step of 16,384 IDs over 600 shards is about 18 rows a shard. A client sent a pull and a push to nearly every
 node, and a leader began a round of replication, three syncs and eight messages, for almost every push.
 

@@ -1,5 +1,7 @@
 # 0033: A copy gives way where its pieces are slow
 
+> **Partly superseded** by [2101](2101-a-window-of-parcels.md), which keeps several parcels under way. The rule for slow links remains.
+
 **Problem.** A rebuild filled a slow network and stalled steps ([032](../measurements/0032-separate-machines.md)). Several copies leave one
 node, each with a piece of 1 MiB under way, and rows wait behind them.
 

@@ -1,5 +1,7 @@
 # 0035: No copy of a push until the last one has arrived
 
+> **Superseded** by [4340](4340-a-late-request-costs-the-same.md). One rule for a late push replaced the proof of delivery.
+
 **Problem.** Workers whose machine could not send fast enough did not recover ([034](../measurements/0034-thirty-four-machines.md)). An
 unanswered push was sent again after at most 4 s, even if the last copy was still queued on that machine.
 

@@ -1,5 +1,7 @@
 # 0037: Old disks from a group that is growing
 
+> **Partly superseded** by [0092](0092-the-fourth-voter-counts-at-once.md) for the promotion of a fourth voter, and by [0044](0044-rollbacks.md), since `recover` no longer goes by the wall clock.
+
 [025](0025-lives.md) left two cases open. One could give a wrong answer with a minority of old disks, and one could need `recover`
 where it should not. Each now has a story that failed first.
 

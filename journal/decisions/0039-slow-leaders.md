@@ -1,5 +1,7 @@
 # 0039: A leader that is slow, but not silent
 
+> **Superseded** by [0062](0062-delay.md). One measure of delay replaced these detectors.
+
 **Problem.** A dead or paused leader is replaced in half a second. One that is only slow keeps its shards, and the workers then go at its
 pace. A node gave way only when its *other* replicas fell behind ([011](0011-pulls-before-pushes.md)).
 

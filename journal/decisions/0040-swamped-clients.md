@@ -1,5 +1,7 @@
 # 0040: A client that nobody answers asks less
 
+> **Superseded** by [0067](0067-retry-budget.md). The retry budget replaced the swamped state.
+
 **Problem.** 3,000 workers that overloaded their own machines did not recover when the load ended, on 34 machines and again on 64
 ([034](../measurements/0034-thirty-four-machines.md)). Fewer copies of pushes ([035](0035-slow-links.md)) had not been enough.
 

@@ -1,5 +1,7 @@
 # 0041: When every answer is late
 
+> **Partly superseded** by [0063](0063-elections-by-rank.md). The election timeout now follows the round trip, and the stride is gone.
+
 **Problem.** The outside check at ffb8630 tried slow networks that the earlier ones had not: links so overloaded that their queues held
 seconds of traffic, and round trips of 600 ms. No answer was wrong. But in six scenarios of twelve, workers were not served in time.
 

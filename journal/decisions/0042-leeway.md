@@ -1,5 +1,7 @@
 # 0042: A leader says how long its queue is
 
+> **Superseded** by [0060](0060-grants.md) for fairness, and by [4340](4340-a-late-request-costs-the-same.md) for how long a client leaves a waiting push alone.
+
 **Problem.** 3,000 workers that overloaded 64 machines still did not recover when the load ended, even after [040](0040-swamped-clients.md).
 Most servers had caught up within half a minute. Three or four of the slowest never did.
 

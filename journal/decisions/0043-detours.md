@@ -1,5 +1,7 @@
 # 0043: A worker that cannot reach a leader goes through a follower
 
+> **Superseded** by [0066](0066-entry-node.md). The entry node now relays these pushes.
+
 **Problem.** The outside check cut one worker off from one node. Its pulls went to the other replicas. But that node still had its majority, so no
 election came, and the worker's pushes to its shards waited until the link was back. The promise is that a shard with a majority serves.
 

@@ -1,5 +1,7 @@
 # 0044: A rollback is shown by claims, and halts the shard
 
+> **Partly superseded** by [4220](4220-order-or-ask.md). `recover` now orders its sources by ancestry, and not by their numbers of pushes.
+
 **Problem.** With a majority on old disks a shard served older rows, and `status` said healthy, though the client that had
 pushed, the catalog or a third replica knew better. `recover` ranked its new log by the operator's wall clock.
 

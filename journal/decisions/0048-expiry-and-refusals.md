@@ -1,5 +1,7 @@
 # 0048: A row that is being pushed does not expire
 
+> **Partly superseded** by [1691](1691-rows-age-while-pushes-get-through.md) and [3030](3030-sweeps-lag-behind-waiting-pushes.md), which replaced the rules for when a shard's rows age.
+
 **Problem.** At b37f62a a node at its memory limit refused every push, and the shard went on ageing. All of 1,000 rows expired, though each was
 pushed every 50 ms. A push can also fail to land because the leader declines it (a full queue or log, old tables, a gap), because it waits in the
 leader's queue, or because the log does not commit while the client's window is full. Only "no leader" and "full log" had stopped the age.

@@ -1,5 +1,7 @@
 # 0049: One run of an export publishes
 
+> **Partly superseded** by [1353](1353-an-import-refuses-what-it-cannot-know.md). An import now reads subfolders, and refuses an ID that is in two files.
+
 **Problem.** At b37f62a every run of a part deleted the files of earlier runs, and wrote its own under the same names. A run that hung, and woke
 after its retry had finished, overwrote or deleted the retry's files. A check before each write would not help: a run can hang between the two.
 The folder must also stay right for `pandas.read_parquet`, which reads every visible file and knows no manifest.

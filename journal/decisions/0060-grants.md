@@ -1,5 +1,7 @@
 # 0060: Grants
 
+> **Partly superseded** by [4340](4340-a-late-request-costs-the-same.md) and [4500](4500-grants-for-a-node.md). Unused credit now expires, and a node grants a whole step within one window.
+
 **Problem.** A leader served pushes in order of arrival and declined what did not fit. Whoever had just been served pushed again, and the declined paused
 ever longer ([042](0042-leeway.md)). In a story of eight equal workers at a small inbox, they had 6 to 90 pushes saved in 20 s. A small push waited behind all large ones.
 

@@ -1,5 +1,7 @@
 # 0065: Whole replica sets
 
+> **Partly superseded** by [1780](1780-every-shard-has-a-home.md). Repairs and new nodes now keep the replica sets whole.
+
 **Problem.** `init` wrote the nodes down the columns of one table. That gave disjoint sets only when the numbers happened to fit: 159 nodes
 had 53 sets, and 160 nodes had 160, with four partners for each node. A client then needs more messages for a step, and a node more links.
 

@@ -1,5 +1,7 @@
 # 0067: The retry budget
 
+> **Partly superseded** by [4340](4340-a-late-request-costs-the-same.md). The budget remains, but one other rule now decides when a late push is sent again.
+
 **Problem.** Four rules limited what a client sent again: a budget of hedges, another of rescues ([034](../measurements/0034-thirty-four-machines.md)), the shunning of
 replicas that had declined, and the swamped state with its scouts ([040](0040-swamped-clients.md)). The last was asked about in five places, and each new
 kind of retry had to remember it. Calls to the catalog had not.

@@ -1,5 +1,7 @@
 # 0069: Stripes
 
+> **Partly superseded** by [1662](1662-stripes-only-when-behind.md), [4630](4630-stripes-without-a-stall.md) and [4761](4761-stripes-side-by-side.md), which changed when a table is divided and how threads go through its stripes.
+
 **Problem.** A shard of [the largest design](../../docs/sizing.md) takes 28 million rows a second. One of ours took 3.3 million on nodes of six cores, since one task
 worked on its rows ([019](0019-threads.md)).
 

@@ -1,5 +1,7 @@
 # 0074: Placement weighs bytes
 
+> **Partly superseded** by [1780](1780-every-shard-has-a-home.md), which moves replicas by whole sets, and by [4590](4590-one-price-for-a-replica.md), which prices a replica in one place.
+
 **Problem.** The planner counted replicas, and knew of memory only once a node was at its limit. A full voter makes its
 shards refuse pushes, so a repair, a drain, a hot shard or one small node could stop training (at b37f62a).
 

@@ -1,5 +1,7 @@
 # 0076: Parts that own their state, and a replica that wires them
 
+> **Superseded** by [1300](1300-parts-that-own-their-state.md), which finished dividing the replica into parts.
+
 **Problem.** One folder held a replica's 34 files, and 28 of them extended one struct and reached into each other's fields. Fourteen
 knew the Raft library. Several words had two or three meanings.
 

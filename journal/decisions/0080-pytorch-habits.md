@@ -1,5 +1,7 @@
 # 0080: PyTorch's habits reach the rows through one parameter
 
+> **Superseded** by [1310](1310-step-pushes.md) and [4300](4300-the-sealed-stand-in.md). The stand-in remains, but it is sealed, and needs no `attach`.
+
 ## The problem
 
 `GradScaler`, `clip_grad_norm_`, `requires_grad_`, `bfloat16()` and schedulers all act on parameters and their `.grad`. Our

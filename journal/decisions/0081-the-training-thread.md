@@ -1,5 +1,7 @@
 # 0081: The training thread hands its work to other threads
 
+> **Partly superseded** by [1600](1600-one-layout-for-a-step.md) and [1631](1631-one-matrix-for-a-pytorch-step.md), which hold a step's rows in one matrix. CUDA streams no longer need a switch.
+
 ## The problem
 
 With 600,000 IDs, starting a prefetch held the training thread for 26 to 32 ms, and the push for 23 ms more. `torch.unique`

@@ -1,5 +1,7 @@
 # 0083: The offers of dead workers, and the checks of this design
 
+> **Superseded** by [0094](0094-overload-is-not-slowness.md), which handles the offers of dead and frozen workers alike.
+
 **A fresh reader of the source found a way to stop training.** A leader [grants room](0060-grants.md) to each offer in turn, and keeps it for half a second. Nothing told it that a client's
 connection had closed. After 100 workers that waited at an overloaded shard were killed, a survivor's next large push took 50 s. Since `58c3586` the leader skips the offers of closed
 connections, and that push takes 0.3 s.

@@ -1,5 +1,7 @@
 # 0084: Entries beyond the promotion of a fourth voter
 
+> **Superseded** by [0092](0092-the-fourth-voter-counts-at-once.md). The fourth voter now counts at once.
+
 **Found by** turnover seed 2860 at `e44057e`: "two entries are committed at one index". A catalog of five replicas was growing again after `recover`, and had three voters, one of them cut off.
 The leader sent the promotion of a fourth and two more entries in one append. The other voter took all three, so two replicas committed them, while the fourth
 [stopped at its own promotion](0037-bare-majorities.md). Then those two went back to old disks. Since the promotion was known to be committed, they could recover together, and the two entries were gone.

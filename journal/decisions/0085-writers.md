@@ -1,5 +1,7 @@
 # 0085: Writers, and batches that count once
 
+> **Partly superseded** by [4240](4240-a-shard-believes-only-its-own-log.md). A writer's name now has an ID, and `recover` fences every writer.
+
 **Problem.** A session lives as long as its process. A worker that was killed and went back to its stream's offset applied every batch since
 then twice, and the last few on some shards only.
 

@@ -1,5 +1,7 @@
 # 0087: A snapshot is a cut in each shard's log, and old rows are put aside
 
+> **Partly superseded** by [2130](2130-old-rows-go-to-the-disk.md), which puts old rows on the disk, and by [1350](1350-one-cut-and-a-ticket.md), which takes one cut for all parts. The cut itself remains.
+
 **Problem.** An export reads each page at another moment, so under training it mixes steps. A snapshot must hold one step, let
 the workers go on within a second, take at most 20% more memory, and ride out a failover.
 

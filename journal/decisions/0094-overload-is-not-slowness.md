@@ -1,5 +1,7 @@
 # 0094: Overload is not slowness
 
+> **Partly superseded** by [4340](4340-a-late-request-costs-the-same.md). Grants now age slowly at a saturated node, which therefore seldom doubts an offer.
+
 **Problem.** Even overload got leaders voted out, which cost a fifth of the top rate ([078](../measurements/0078-what-the-redesign-measured.md)). Yet a node that lost
 half its CPU among busy peers stayed for 3 s ([079](../reviews/0079-tests-that-were-eased.md)).
 

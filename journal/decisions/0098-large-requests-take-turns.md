@@ -1,5 +1,7 @@
 # 0098: Large requests take turns
 
+> **Superseded** by [1750](1750-read-permits-and-one-intake.md). One permit replaced the turns of large requests.
+
 **Problem.** Copying 256 bytes took 3 to 6 ns within 4 MB of memory, and 25 to 40 ns beyond the cache. The prototype finishes each message before it reads
 the next. A busy node of ours read up to a MiB from each client in a round, and as much from each of its two or three peers, so payloads waited and went cold.
 

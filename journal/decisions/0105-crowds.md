@@ -1,5 +1,7 @@
 # 0105: Three thousand workers share one allowance
 
+> **Partly superseded** by [4340](4340-a-late-request-costs-the-same.md) and [4500](4500-grants-for-a-node.md), which replaced the probes and timed resends. A client's patience still grows with the crowd.
+
 **Problem.** On 256 machines, 3,000 workers with a step every 10 s [kept a replica set down](../measurements/0082-on-64-and-256-machines.md), although that is the load of 30 ordinary ones.
 
 **A cheaper copy of it.** 40 servers with 128 shards, and 3,000 workers with a quarter of the IDs, give each server and each worker's machine the same messages. That needs 64 one-core

@@ -1,5 +1,7 @@
 # 0158: What justifies each deletion
 
+> **Superseded** by [4200](4200-erase-only-with-proof.md). One function now erases files, and it needs a proof.
+
 **Problem.** Data was destroyed by one failed read, by a table's absence from an old map, by a move, by `up` and by expiry. So we went through every place in a node that deletes or
 overwrites a log, a checkpoint, a replica or a table. Each now says in a comment what justifies it. Paths start at `crates/`, and leave out `src/`.
 

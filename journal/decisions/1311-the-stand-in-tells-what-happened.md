@@ -1,5 +1,7 @@
 # 1311: The stand-in tells what a loop has done
 
+> **Superseded** by [4300](4300-the-sealed-stand-in.md). The stand-in no longer has values from which to infer what a loop did.
+
 **The problem.** Three things were guessed or missed. To find the innermost `step()`, the layer searched code objects for that name. To
 notice a hook that clips, it used PyTorch's private copy-on-write flags, and still missed writes from C. And `nn.init`, a moving average or
 an L2 penalty over `parameters()` changed the stand-in alone, in silence.

@@ -1,5 +1,7 @@
 # 1370: `recover` stops a shard first, and chooses afterwards
 
+> **Partly superseded** by [4220](4220-order-or-ask.md), which replaced the ranking of sources. `recover` still stops a shard before it chooses.
+
 **The problem.** The plan chose a replica, and the others went on saving pushes until the roll call stopped them. If the chosen
 one lagged by then, acknowledged pushes were lost on sound disks (1221). `recover-chosen-crashes` gave up 42 to 267 parts in
 three runs of nine. A plain `recover` had the same gap, if a majority came and went between the plan and the roll call.

@@ -1,5 +1,7 @@
 # 1371: `recover` asks where it used to guess
 
+> **Partly superseded** by [4260](4260-catalogs-are-never-merged.md). `recover` no longer merges two learning rates. A shard without a replica still stays closed.
+
 ## A shard with no replica left
 
 `recover` started it empty. With 12 of 72 shards destroyed, a connected reader got initial values for a sixth of its rows, and

@@ -1,5 +1,7 @@
 # 1391: Failed pushes that nobody flushes
 
+> **Partly superseded** by [4381](4381-an-ordinary-end-loses-no-push.md). `os._exit(0)` now flushes in every process that has connected.
+
 **Problem.** A NumPy loop that kept no handles learnt of refused pushes only at `flush`, perhaps hours later. If it never closed its
 client, it printed a warning and exited with 0. So did a script whose snapshot failed unawaited.
 

@@ -1,5 +1,7 @@
 # 1441: A full node takes every small push that adds no row
 
+> **Partly superseded** by [3840](3840-a-deletion-is-one-push.md). A large deletion is no longer cut into pieces.
+
 **Problem.** A full node refused all pushes but deletions, so one growing table stopped the training of all others.
 And it took deletions of any size, which drove nodes of 64 MiB to 76 ([1043](../bugs/1043-large-deletions-on-a-full-small-node.md)). Both came from judging a push by its kind, and not by the memory that it needs.
 

@@ -1,5 +1,7 @@
 # 1442: The backup of a full cluster fits back in
 
+> **Partly superseded** by [2130](2130-old-rows-go-to-the-disk.md). A snapshot's old rows now go to the disk.
+
 **Problem.** The snapshot of a full cluster failed though no row changed. Its export did not fit the same cluster once the table was dropped, and the import failed near its end.
 
 **Causes.** A snapshot had only the memory that the rows' limit left, and even its list of tables was more than nothing.

@@ -1,5 +1,7 @@
 # 1511: The exit code, in programs with threads
 
+> **Partly superseded** by [4381](4381-an-ordinary-end-loses-no-push.md). `os._exit(0)` now flushes, and a push in a pool's worker waits until it is saved.
+
 **Problem.** Of 24 ways to end a program, tried against the exit code of 1391, two common ones gave the wrong code.
 
 **A lost push, exit code 0, and nothing printed.** A task in a `ThreadPoolExecutor` pushed, and its next call raised for the refusal. Nobody asked the future.

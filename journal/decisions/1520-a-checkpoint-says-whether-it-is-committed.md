@@ -1,5 +1,7 @@
 # 1520: A checkpoint says whether it is committed
 
+> **Partly superseded** by [4220](4220-order-or-ask.md), which replaced the ranking of sources, and by [1551](1551-a-history-that-begins-in-doubt.md), which closed the case of the pull that shows too much.
+
 **Problem.** Since entry 1370, every checkpoint gave way to a log of a later term, because it might be a retired replica's and count pushes
 that were never committed. That gave up a defence. Three nodes went back to old disks and held some elections, and then one got its newer
 folder back, of which only a checkpoint was usable. `recover` kept 3 pushes, though it listed that checkpoint with 203.

@@ -1,5 +1,7 @@
 # 1550: A snapshot names its tables by their IDs
 
+> **Partly superseded** by [4240](4240-a-shard-believes-only-its-own-log.md). Only an ID pairs two tables, and the operator spells out any other pair.
+
 **Problem.** `recover --from` matched tables by name and definition. One that had been dropped and trained anew got the old table's rows on the
 lost shards, and the command exited with 0 (1521).
 

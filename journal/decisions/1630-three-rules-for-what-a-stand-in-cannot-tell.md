@@ -1,5 +1,7 @@
 # 1630: Three rules for what a stand-in cannot tell
 
+> **Superseded** by [4300](4300-the-sealed-stand-in.md). The stand-in supports a short list of operations, and any other raises.
+
 **Problem.** Entry 1510 left nine kinds of loop whose rows differed from PyTorch's with no error. A detector for each would have grown the layer without end.
 
 | rule | what now raises |

@@ -1,5 +1,7 @@
 # 1691: Rows age while pushes get through, and snapshots keep their ages
 
+> **Partly superseded** by [3030](3030-sweeps-lag-behind-waiting-pushes.md) for expiry. Snapshots still keep their rows' ages.
+
 ## Expiry
 
 The leader kept a note for each session that it had turned away, with a bound, an overflow rule, and a rule for shards without such tables.

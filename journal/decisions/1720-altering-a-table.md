@@ -1,5 +1,7 @@
 # 1720: Altering a table under training
 
+> **Partly superseded** by [4281](4281-which-settings-were-altered.md). A definition now remembers each setting that was altered.
+
 **Problem.** Only the learning rate could change. To add an expiry, a team had to stop, export and import, and every worker whose code
 still had the old definition then failed with `TableConflict`.
 

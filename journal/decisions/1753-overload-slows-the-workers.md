@@ -1,5 +1,7 @@
 # 1753: Overload slows the workers, and does not queue their pushes
 
+> **Partly superseded** by [4340](4340-a-late-request-costs-the-same.md) and [4700](4700-finish-steps-before-beginning-new-ones.md). In a crowd, the window shrinks to one step, and `push` waits for its turn beyond its timeout.
+
 **Problem.** Between machines whose links were full, the median acknowledgement took 13 to 16 s. A worker's window is 16 pushes whatever the shard's pace,
 so the wait is sixteen rounds of all workers. [1042](../bugs/1042-open-a-push-waits-behind-its-workers-backlog.md) left that open, because a smaller window moves the wait into `push`, where it can time out.
 

@@ -1,5 +1,7 @@
 # 1783: Less work for a slow node
 
+> **Superseded** by [4540](4540-the-slowest-machine.md) and [4720](4720-leads-move-only-for-a-backlog.md), which compare the work that nodes get done, and move it in one step.
+
 **Problem.** Among 48 one-core servers the median was 66% busy, two were over 90%, and the p99 acknowledgement took a second. Each led its even share.
 Followers vote a leader out only for a long delay, and grants keep the backlog at the workers, where no delay counts it.
 

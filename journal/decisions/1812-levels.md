@@ -1,5 +1,7 @@
 # 1812: Levels, floors and finalize
 
+> **Partly superseded** by [4383](4383-level-3-keeps-level-1.md), on which levels one program speaks.
+
 ## The problem
 
 The handshake demanded equal versions, and a start rewrote the folder's version at once. So an upgrade stopped the cluster, with no way back.

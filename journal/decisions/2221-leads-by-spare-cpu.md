@@ -1,5 +1,7 @@
 # 2221: Leads go by spare CPU
 
+> **Superseded** by [4540](4540-the-slowest-machine.md) and [4720](4720-leads-move-only-for-a-backlog.md). Leads now move for a backlog, and not for a busy CPU alone.
+
 **Problem.** Among 39 one-core servers, shards whose leader's machine was over 84% busy had p99 acknowledgements of about 250 to 540 ms, and most others under 150.
 [The rule for slow nodes](1783-less-work-for-a-slow-node.md) missed them, since the process had only a fifth of that core. Where it did act, it gave all of a node's leads to any partner, even one that was then 92% busy.
 

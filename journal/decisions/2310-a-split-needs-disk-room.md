@@ -1,5 +1,7 @@
 # 2310: A split needs room on the disks
 
+> **Partly superseded** by [4590](4590-one-price-for-a-replica.md), which checks memory, disks and writers with one price.
+
 **Problem.** The catalog chose a child's nodes by their memory alone. Two real clusters, each with 68 MiB of rows in one shard and a worker that kept adding some, showed what that costs.
 
 - On disks of 300 MiB, the child's rows counted beside the parent's until those were freed. The nodes called their disks too small meanwhile, and refused dozens of pushes that fitted before and after.

@@ -1,5 +1,7 @@
 # 3340: One table in two lines of maps
 
+> **Superseded** by [4260](4260-catalogs-are-never-merged.md). Two lines of maps are no longer merged.
+
 A catalog that was rolled back uses its versions again, for other changes. `recover` compared them all the same, which deleted rows
 ([3336](../bugs/3336-recover-undid-an-alter.md)) and gave rows to another team ([3337](../bugs/3337-recover-gave-a-table-to-its-former-team.md)).
 

@@ -1,5 +1,7 @@
 # 3493: The stand-in stays a vector
 
+> **Superseded** by [3825](3825-the-stand-in-reads-as-a-matrix.md), and then by [4300](4300-the-sealed-stand-in.md). The stand-in now shows the shape of a matrix.
+
 **Problem.** Code that picks parameters by `ndim` takes the stand-in for a bias. A matrix would mend that, but old optimizer states must still load.
 
 **What was tried.** In plain PyTorch 2.14, a model with a parameter of shape `[1]` saved its optimizer. A second model loaded that state, and took a step.

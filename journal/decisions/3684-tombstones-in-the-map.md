@@ -1,5 +1,7 @@
 # 3684: Tombstones in the map
 
+> **Partly superseded** by [4260](4260-catalogs-are-never-merged.md) for tables, which no longer rely on tombstones. Writers still do.
+
 `recover` starts from whatever is left, and so brought back [forgotten writers](../bugs/3680-recover-undid-a-forget-writer.md), [drained nodes and dropped tables](../bugs/3681-recover-forgot-drains-and-drops.md).
 In each case the removal left no trace outside the group that was lost. These were weighed, and only the last was built.
 

@@ -1,5 +1,7 @@
 # 3688: Two limits that stay
 
+> **Partly superseded** by [3840](3840-a-deletion-is-one-push.md). A deletion is now applied whole or not at all. The first limit stays.
+
 ## `recover` undoes an alter that no answering node remembers
 
 An `alter` returns once the catalog and every shard have it, and every node stores the map. So this takes old disks under all the nodes that answer.

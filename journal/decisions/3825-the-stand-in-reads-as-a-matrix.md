@@ -1,5 +1,7 @@
 # 3825: The stand-in reads as a matrix
 
+> **Superseded** by [4300](4300-the-sealed-stand-in.md). The stand-in shows one shape to every caller. The regrouping of old optimizer states remains.
+
 **Problem.** Code that picks parameters by `ndim` must find the rows, and the checkpoints of 0.3.0 must load. A real `[1, 1]` breaks every saved optimizer state (3493).
 
 **Choice.** The tensor stays a vector. Its `ndim`, `dim()`, `shape`, `size()` and `data` answer as a matrix, unless PyTorch or an optimizer's own code asks. So no state changes its shape.

@@ -1,5 +1,7 @@
 # 3826: Exits that run no code
 
+> **Superseded** by [4381](4381-an-ordinary-end-loses-no-push.md). `os._exit(0)` now flushes, and a push in a daemonic process waits until it is saved.
+
 **Problem.** A process whose push was refused, and which never flushed, can end with code 0. No confirmed push is lost, but nobody is told. Three ways were reproduced:
 
 | ending | printed | the job's exit code |

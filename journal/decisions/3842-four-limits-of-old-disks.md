@@ -1,5 +1,7 @@
 # 3842: Four limits of old disks that stay
 
+> **Partly superseded** by [4200](4200-erase-only-with-proof.md) for unreadable pushes, by [4201](4201-a-rebooted-catalog-hears-most-nodes.md) for a second cluster, and by [4260](4260-catalogs-are-never-merged.md) for dropped tables.
+
 Each takes disks that are old or were put back, and has a story that is expected to fail.
 
 ## Removed nodes can form a second cluster

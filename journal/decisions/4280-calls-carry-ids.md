@@ -1,5 +1,7 @@
 # 4280: Calls carry IDs, and only the catalog resolves names
 
+> **Partly superseded** by [4460](4460-three-late-fixes.md). A drop waits for a silent shard again.
+
 ## The problem
 
 Calls named tables, and inferred afterwards what they had hit. A study of the losses around `recover` proved three new failures on real processes, none of which needs a bad disk.

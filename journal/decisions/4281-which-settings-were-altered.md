@@ -1,5 +1,7 @@
 # 4281: A table remembers which settings were altered
 
+> **Partly superseded** by [4570](4570-the-last-wrong-answers.md). An `alter` that recorded no settings now excuses no difference.
+
 **The problem.** In a trial as a user, an operator altered only `max_gradient`. A job that then asked for `lr=0.01` trained at 0.1, with no word. After an `alter` of `max_rows`, an expiry of a day stayed 30 days.
 [1720](1720-altering-a-table.md) had a definition remember three aspects, and compare nothing in one that had changed.
 

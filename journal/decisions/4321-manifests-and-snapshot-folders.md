@@ -1,5 +1,7 @@
 # 4321: A manifest without a number of pods, and a snapshot that other programs can read
 
+> **Partly superseded** by [4861](4861-a-chart-without-a-number-of-pods.md). A Helm chart replaced the manifest. The layout of a snapshot's folder remains.
+
 ## Applying the manifest again
 
 After `kubectl scale` to 6, applying `cluster.yaml` set `replicas: 3` again. The controller deletes such pods at once, whatever the disruption budget says.

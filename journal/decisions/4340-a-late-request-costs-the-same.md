@@ -1,5 +1,7 @@
 # 4340: A request costs a node the same however late it is
 
+> **Partly superseded** by [4500](4500-grants-for-a-node.md), [4520](4520-admission-of-pulls.md) and [4700](4700-finish-steps-before-beginning-new-ones.md), which changed its grants and its questions, and added the admission of pulls. Its rule remains.
+
 This first cure was held back at first, because two stories failed with it. [4500](4500-grants-for-a-node.md) has their causes, and what was built next.
 The rules and the figures below are those of the first cure.
 

@@ -10,7 +10,7 @@ It cannot reach `_exit` from C, or a name that was imported earlier.
 
 | option | what it gives | why not |
 |---|---|---|
-| Wrap the lock that a worker takes to send a result | It was built, in 65 lines. Pushes stay in the background, and a failure fails the task. | It replaces private attributes of `multiprocessing`, and misses daemonic processes outside a pool. |
+| Wrap the lock that a worker takes to send a result | It was built, [in 65 lines](../patches/4381-a-flush-before-each-result.patch). Pushes stay in the background, and a failure fails the task. | It replaces private attributes of `multiprocessing`, and misses daemonic processes outside a pool. |
 | Flush in a handler of SIGTERM | Pushes stay in the background. | Only the main thread can install it, the handler is the program's, and the task has long returned when a push fails. |
 | Every push waits | It closes every way out. | A push of 2,000 rows took 20 ms in place of 0.3 ms. |
 | A push waits in a daemonic process | Chosen. `Process.daemon` is public, and means just this: the parent may end it without notice. | Such a worker pays one acknowledgement for each push. |

@@ -1,5 +1,7 @@
 # 4540: Pulls, leads and shards leave a machine that falls behind
 
+> **Partly superseded** by [4720](4720-leads-move-only-for-a-backlog.md), on when leads move and come back in a crowd.
+
 ## The problem, and how we knew
 
 Every step touches every shard. On the rig, with one of four sets at half speed, the cluster saved 39% of the sets' summed capacity.

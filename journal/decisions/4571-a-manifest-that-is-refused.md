@@ -1,5 +1,7 @@
 # 4571: A manifest that Kubernetes refuses over the old one
 
+> **Superseded** by [4861](4861-a-chart-without-a-number-of-pods.md). A Helm chart replaced the manifest.
+
 The manifest has no `replicas`, so that applying it again removes no pod. But applied over that of 0.4.0 it scaled to one pod, unless the user had read the changelog ([4321](4321-manifests-and-snapshot-folders.md)).
 That entry said that no manifest can avoid it. It is true that none can keep the number, but one can be refused as a whole.
 

@@ -39,6 +39,7 @@ These are past runs. [The benchmarks](../../docs/benchmarks.md) have the current
 - [4660: The overload targets, measured](4660-the-overload-targets-measured.md)
 - [4710: The overload targets, three times, on the final code](4710-the-overload-targets-three-times.md)
 - [4721: The start of a crowd, and a lost zone, on many sets](4721-the-start-and-a-lost-zone-on-many-sets.md)
+- [5024: Why a replica set stayed overloaded, and what cured it](5024-why-a-replica-set-stayed-overloaded.md)
 
 ## What rows, requests and copies cost
 
@@ -70,3 +71,5 @@ These are past runs. [The benchmarks](../../docs/benchmarks.md) have the current
 - [4782: Where a small node's memory went](4782-where-a-small-nodes-memory-went.md)
 - [4783: A rebuild of 4,096 small tables, and `stats` of 300](4783-many-small-tables.md)
 - [4801: Why a restore is slower than a snapshot](4801-why-a-restore-is-slower-than-a-snapshot.md)
+- [5021: The servers' roofline, and five redesigns that did not pay](5021-the-roofline-and-redesigns-that-did-not-pay.md)
+- [5022: Where a row's CPU goes on Emerald Rapids, and what moves it](5022-where-a-rows-cpu-goes.md)

@@ -12,6 +12,7 @@ These patches hold code that was tried and not merged. Each applies to the code 
 | [2493-a-checkpoint-during-the-copy](2493-a-checkpoint-during-the-copy.patch) | [A checkpoint during the copy was built, and left out](../decisions/2493-a-checkpoint-during-the-copy.md) |
 | [2522-small-steps](2522-small-steps.patch) | [Warm buffers, and the gain that was lost](../measurements/2522-warm-buffers-and-the-lost-gain.md) |
 | [2522-switches](2522-switches.patch) | [Warm buffers, and the gain that was lost](../measurements/2522-warm-buffers-and-the-lost-gain.md) |
+| [4381-a-flush-before-each-result](4381-a-flush-before-each-result.patch) | [An ordinary end of a process loses no push](../decisions/4381-an-ordinary-end-loses-no-push.md) |
 | [4430-drivers](4430-drivers.patch) | [Where the five rules meet splits and the upgrade](../reviews/4430-where-the-rules-meet.md) |
 | [4580-sizes-that-are-no-int](4580-sizes-that-are-no-int.patch) | [The last silent differences from PyTorch](../decisions/4580-the-last-silent-differences.md) |
 | [4631-more-turns-for-an-idle-node](4631-more-turns-for-an-idle-node.patch) | [More turns for a node that is nearly idle (not merged)](../decisions/4631-more-turns-for-an-idle-node.md) |
@@ -20,3 +21,9 @@ These patches hold code that was tried and not merged. Each applies to the code 
 | [4763-turns-for-a-lone-worker](4763-turns-for-a-lone-worker.patch) | [A lone worker gets more turns (not merged)](../decisions/4763-turns-for-a-lone-worker.md) |
 | [4780-checkpoints-out-of-slow-periods](4780-checkpoints-out-of-slow-periods.patch) | [The tail of acknowledgements on disk is the disk's](../measurements/4780-the-tail-on-disk.md) |
 | [4780-entries-ahead-of-the-sync](4780-entries-ahead-of-the-sync.patch) | [The tail of acknowledgements on disk is the disk's](../measurements/4780-the-tail-on-disk.md) |
+| [5021-roofline](5021-roofline.patch) | [The servers' roofline, and five redesigns that did not pay](../measurements/5021-the-roofline-and-redesigns-that-did-not-pay.md) |
+| [5022-loops](5022-loops.patch) | [Where a row's CPU goes on Emerald Rapids, and what moves it](../measurements/5022-where-a-rows-cpu-goes.md) |
+| [5022-switches](5022-switches.patch) | [Where a row's CPU goes on Emerald Rapids, and what moves it](../measurements/5022-where-a-rows-cpu-goes.md) |
+| [5024-sets-of-a-fleet](5024-sets-of-a-fleet.patch) | [Why a replica set stayed overloaded, and what cured it](../measurements/5024-why-a-replica-set-stayed-overloaded.md) |
+| [5024-switches](5024-switches.patch) | [Why a replica set stayed overloaded, and what cured it](../measurements/5024-why-a-replica-set-stayed-overloaded.md) |
+| [5028-the-first-model](5028-the-first-model.patch) | [The losses around `recover` in 0.4.0, and five rules against them](../reviews/5028-the-losses-around-recover.md) |

@@ -67,3 +67,11 @@ Each entry records a check of finished work: what was read or attacked, what was
 - [4670: A second reading of the line of pulls, the grants and the tree](4670-a-second-reading-of-the-line-the-grants-and-the-tree.md)
 - [4880: Trying to break incremental snapshots and `Checkpoints`](4880-breaking-backups-and-checkpoints.md)
 - [4890: A second reading of the round's changes](4890-a-second-reading-of-the-round.md)
+- [5025: Splits, upgrades and backups under stress, on 0.4.0](5025-splits-and-upgrades-under-stress.md)
+- [5026: A trial of 0.4.0 in the role of a demanding user](5026-a-trial-as-a-user.md)
+- [5027: A design review of 0.4.0](5027-a-design-review-of-0.4.0.md)
+- [5028: The losses around `recover` in 0.4.0, and five rules against them](5028-the-losses-around-recover.md)
+
+## Other systems
+
+- [5029: How other systems handle overload and slow machines](5029-how-other-systems-handle-overload.md)

@@ -7,7 +7,7 @@ from tallies import IDS, connected, count, error_of, tally
 from waiting import elapse
 
 
-@pytest.mark.open_bug("Some pairs of faults need `recover`", always=False)
+@pytest.mark.open_bug("In memory mode, a crash beside a reboot needs `recover`", always=False)
 @pytest.mark.parametrize("reboots", [False, True], ids=["control", "reboot"])
 def test_in_memory_mode_one_crash_beside_an_orderly_reboot_needs_no_operator(
     start_cluster: StartCluster, reboots: bool

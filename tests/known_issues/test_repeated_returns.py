@@ -14,7 +14,9 @@ from test_volume_snapshots import go_back
 pytestmark = pytest.mark.filterwarnings("ignore::embedps.PushesLost")
 
 
-@pytest.mark.open_bug("Some pairs of faults need `recover`", always=False)
+@pytest.mark.open_bug(
+    "A worker can halt a cluster that returns to the same volume snapshots twice", always=False
+)
 @pytest.mark.parametrize("has_recovered", [False, True], ids=["control", "recovered"])
 def test_no_worker_halts_a_cluster_that_has_gone_back_twice(
     start_cluster: StartCluster, has_recovered: bool

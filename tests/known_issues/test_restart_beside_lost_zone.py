@@ -11,7 +11,7 @@ from waiting import elapse
 GRACE_S = 20
 
 
-@pytest.mark.open_bug("Some pairs of faults need `recover`", always=False)
+@pytest.mark.open_bug("A restart makes a lost zone keep its votes for longer", always=False)
 @pytest.mark.parametrize("restarts", [True, False], ids=["restart", "control"])
 def test_a_node_may_reboot_a_grace_period_after_the_loss_of_a_zone(
     start_cluster: StartCluster, restarts: bool

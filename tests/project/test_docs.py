@@ -96,9 +96,11 @@ def titles(text: str) -> set[str]:
     return set(re.findall(r"\*\*(.*?)[.,]?\*\*", text))
 
 
-def test_each_known_issue_has_a_test_and_each_expected_failure_is_documented() -> None:
+def test_each_known_issue_has_a_test_or_says_so_and_each_expected_failure_is_documented() -> None:
     limits = (ROOT / "docs/limits.md").read_text()
-    known = titles((ROOT / "docs/known-issues.md").read_text())
+    entries = (ROOT / "docs/known-issues.md").read_text().split("\n- ")[1:]
+    assert [entry for entry in entries if not entry.startswith("**")] == []
+    known = titles("".join(entry for entry in entries if "*No test.*" not in entry))
     expected = {
         ast.literal_eval(call.args[0])
         for file in ROOT.glob("tests/**/test_*.py")

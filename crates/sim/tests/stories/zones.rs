@@ -82,7 +82,7 @@ fn with_five_replicas_too_any_node_may_reboot_beside_a_lost_zone() {
     reboot_all_beside_a_lost_zone(5, false);
 }
 
-/// Open bug: Some pairs of faults need `recover`.
+/// Open bug: With five replicas, a reboot beside a lost zone can need `recover`.
 ///
 /// The old disk lacks a replica, whose successor would give one zone a majority. So it is not replaced before the next reboot.
 #[test]

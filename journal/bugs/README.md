@@ -127,6 +127,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3605: Former members with a longer log halted an idle shard](3605-former-members-halted-an-idle-shard.md)
 - [3608: The second try of `recover --force` gave up pushes](3608-a-second-try-gave-up-pushes.md)
 - [4010: Replicas from before a `recover` gave way to a map](4010-replicas-gave-way-to-a-map.md)
+- [5011: Open: after a rollback past a `recover`, the next one fails every time](5011-recover-fails-again-and-again.md)
 - [4011: The checkpoints of replaced histories misled `recover` (open in part)](4011-kept-checkpoints-misled-recover.md)
 
 ## Damaged, full and unreadable disks

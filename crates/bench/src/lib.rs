@@ -3,6 +3,7 @@
 //! crates/bench/README.md defines the job and its terms. A run goes from `job` through `run` and `worker` to a
 //! `record` of every step, which `report` judges and sums up, alone or merged with those of other machines.
 
+mod arrival;
 mod batches;
 mod bystander;
 mod capacity;
@@ -64,7 +65,9 @@ const SPLIT_LOAD: f64 = 0.5;
 pub fn bench(options: &Options, this: &[OsString]) -> Result<bool> {
     match &options.action {
         None => measure(&options.run, this),
-        Some(Action::Merge { files, histories, json }) => merge(files, histories.as_deref(), *json),
+        Some(Action::Merge { files, histories, steps, json }) => {
+            merge(files, histories.as_deref(), steps.as_deref(), *json)
+        }
         Some(Action::Preload { address, rows, wire, workload, model, part }) => {
             preload(&Cluster::given(address)?, *workload, *model, *rows, *wire, *part).map(|()| true)
         }
@@ -148,7 +151,7 @@ fn prepare(options: &RunOptions, job: &Job, this: &[OsString]) -> Result<Rig> {
     Ok(Rig { cluster, processes, part: Part::WHOLE, clock_error: Duration::ZERO, clock_ahead_ms: 0.0 })
 }
 
-fn merge(files: &[PathBuf], histories: Option<&Path>, json: bool) -> Result<bool> {
+fn merge(files: &[PathBuf], histories: Option<&Path>, steps: Option<&Path>, json: bool) -> Result<bool> {
     let records = record::read_parts(files)?;
     if let Some(folder) = histories {
         std::fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
@@ -157,6 +160,11 @@ fn merge(files: &[PathBuf], histories: Option<&Path>, json: bool) -> Result<bool
             check::write(&record.trace.history, &path)
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
+    }
+    if let Some(path) = steps {
+        let by_part = Vec::from_iter(records.iter().map(|record| &record.trace.steps));
+        std::fs::write(path, serde_json::to_vec(&by_part)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
     }
     let report = Report::new(records);
     print(&report, json)?;

@@ -61,6 +61,9 @@ pub(crate) enum Action {
         /// Also write each part's history into this folder, in the form that `embedps check` reads
         #[arg(long, value_name = "DIR")]
         histories: Option<PathBuf>,
+        /// Also write the times of every step to this file, as JSON with a list for each part
+        #[arg(long, value_name = "FILE")]
+        steps: Option<PathBuf>,
         /// Print JSON instead of a table
         #[arg(long)]
         json: bool,

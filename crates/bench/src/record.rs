@@ -23,7 +23,7 @@ use crate::meter::ServerUse;
 use crate::options::Part;
 
 /// Opens a file, and gives the version of its format.
-const MAGIC: &[u8] = b"embedps bench 8\n";
+const MAGIC: &[u8] = b"embedps bench 9\n";
 
 /// The most error messages kept. Failed steps are all counted.
 const MAX_ERROR_MESSAGES: usize = 5;
@@ -67,6 +67,8 @@ pub(crate) struct Step {
     /// The time inside each call. The rest of the wait is a late start, which an earlier step caused.
     pub(crate) in_pull_us: Option<u32>,
     pub(crate) in_push_us: Option<u32>,
+    /// From when its rows were asked for until the last had come. With prefetch, the step before hides that time.
+    pub(crate) fetch_us: Option<u32>,
     /// From the call of `push` until it was saved on every shard.
     pub(crate) ack_us: Option<u32>,
     /// From when it was due until then.

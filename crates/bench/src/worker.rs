@@ -15,6 +15,7 @@ use embedps_table::{Table, mix};
 use rand::SeedableRng;
 use tokio::runtime::Handle;
 
+use crate::arrival::Watched;
 use crate::batches::{Batches, Random, step_size};
 use crate::clock::{Clock, nanos};
 use crate::job::Job;
@@ -65,7 +66,7 @@ struct Batch {
     /// Of each table.
     ids: Vec<Vec<u64>>,
     oracle_ids: Vec<u64>,
-    pull: Option<(Duration, Result<Prefetch, Error>)>,
+    pull: Option<(Duration, Result<Watched<Prefetch>, Error>)>,
 }
 
 struct SentPush {
@@ -155,7 +156,7 @@ impl<'a> Worker<'a> {
         let is_past = due < job.starts();
         let distinct_ids = match is_past && job.prime_s.is_some() {
             true => Some(batch.ids.iter().map(|ids| HashSet::<_>::from_iter(ids).len() as u32).sum()),
-            false => self.pull(&mut batch),
+            false => self.pull(step, &mut batch),
         };
         let in_hand = clock.now();
 
@@ -193,19 +194,23 @@ impl<'a> Worker<'a> {
         Batch { ids, oracle_ids: self.oracle_rows.ids_of_step(step), pull: None }
     }
 
-    fn begin_pull(&self, batch: &Batch) -> (Duration, Result<Prefetch, Error>) {
+    fn begin_pull(&self, batch: &Batch) -> (Duration, Result<Watched<Prefetch>, Error>) {
         let Shared { job, tables, oracle_table, clock, .. } = self.shared;
         let load = tables.iter().zip(&batch.ids).map(|(table, ids)| Keys { table, ids });
         let keys = Vec::from_iter(load.chain([Keys { table: oracle_table, ids: &batch.oracle_ids }]));
         let skip = if job.soak { Skip::Unavailable } else { Skip::Nothing };
-        (clock.now(), self.client.prefetch(&keys, skip, job.call_timeout()))
+        (clock.now(), self.client.prefetch(&keys, skip, job.call_timeout()).map(Watched::new))
     }
 
     /// Returns the number of distinct IDs in the load, if all rows arrived.
-    fn pull(&mut self, batch: &mut Batch) -> Option<u32> {
+    fn pull(&mut self, step: u32, batch: &mut Batch) -> Option<u32> {
         let (begin, pull) = batch.pull.take().unwrap_or_else(|| self.begin_pull(batch));
-        let rows = pull.and_then(|pull| self.shared.runtime.block_on(pull));
-        let rows = rows.map_err(|error| self.trace.note_error(&error)).ok()?;
+        let pulled = pull.and_then(|pull| {
+            let (rows, came) = self.shared.runtime.block_on(pull.finish());
+            Ok((rows?, self.shared.clock.at(came)))
+        });
+        let (rows, came) = pulled.map_err(|error| self.trace.note_error(&error)).ok()?;
+        self.trace.steps[step as usize].fetch_us = Some(came.saturating_sub(begin).as_micros() as u32);
         let times = (begin, self.shared.clock.now());
         self.trace.history.pulls.push(recorded_pull(
             self.number,

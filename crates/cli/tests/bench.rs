@@ -79,7 +79,14 @@ fn parts_merge_into_one_verdict_that_a_wrong_value_would_overturn() {
         ended(part.unwrap().wait_with_output().unwrap(), 0);
     }
 
-    let report = correct_report("bench merge 1.bench 0.bench --histories . --json", folder);
+    let report =
+        correct_report("bench merge 1.bench 0.bench --histories . --steps steps.json --json", folder);
+    let steps: Vec<Vec<serde_json::Value>> =
+        serde_json::from_slice(&std::fs::read(folder.join("steps.json")).unwrap()).unwrap();
+    assert_eq!(steps.len(), 2);
+    assert!(
+        steps.iter().all(|part| part.len() >= 5 * 20 && part.iter().any(|step| step["fetch_us"].is_u64()))
+    );
     assert_eq!(report["speed"]["steps"], 10 * 20);
     assert_eq!(report["promises"]["clock_slack_ns"], 10_000_000);
     let (table, _) = run("bench merge 0.bench 1.bench", folder, 0);

@@ -12,7 +12,7 @@ import statistics
 from phases import Machine
 
 import results
-from scenarios import WINDOW_S
+from scenarios import FLOOR, WINDOW_S
 
 # The full size. The workload `real-step` has its share of distinct IDs on a table of any size.
 SHARDS, WORKERS, IDS_PER_STEP, DISTINCT_SHARE = 512, 3000, 600_000, 0.79
@@ -21,6 +21,8 @@ SETTLING_S = 5
 GROUP_SERVERS, GROUP_WORKERS = 12, 8
 # Its search begins at this share of what it saves without a pause, and goes on in such steps.
 FIRST_SHARE, SHARE_STEP = 0.9, 0.1
+# At which the floor runs in such a group, in thousands of rows a second for each server.
+FLOOR_RATES = 40, 80, 120
 LEAST_PERCENT, LEAST_OVERLOAD_SHARE = 75, 0.85
 # A backlog is gone once it has been less than the reference's work of one second for so long.
 CALM_S = 10
@@ -77,12 +79,9 @@ def prepare(machine: Machine, *options: str) -> None:
     machine.form(f"--shards={Brief(machine).shards}", *options)
 
 
-def reference(machine: Machine, tries: str = "3") -> None:
-    """The median of the groups' highest rates that held."""
-    held, groups = (
-        0.0,
-        min(len(machine.servers) // GROUP_SERVERS, len(machine.workers) // (GROUP_WORKERS + 1)),
-    )
+def groups_of(machine: Machine) -> tuple[int, Machine | None]:
+    """How many groups the machines make, and this one's part in its group, if it has one."""
+    groups = min(len(machine.servers) // GROUP_SERVERS, len(machine.workers) // (GROUP_WORKERS + 1))
     for number in range(groups):
         # Neighbours in the lists may share a host, so each group is drawn from all over them.
         servers = machine.servers[number::groups][:GROUP_SERVERS]
@@ -94,12 +93,35 @@ def reference(machine: Machine, tries: str = "3") -> None:
                 ",".join(workers),
                 observer,
             )
-            group = Machine(options)
-            prepare(group)
-            held = 0.0 if group.is_server else highest_rate(Brief(group), int(tries))
-            group.stop()
-            held = held if group.is_observer else 0.0
-            machine.all_were_right = group.all_were_right
+            return groups, Machine(options)
+    return groups, None
+
+
+def limit(machine: Machine) -> None:
+    """Keeps each group's table of the floor, which moves the job's bytes and updates its rows."""
+    table, group = "", groups_of(machine)[1]
+    if group:
+        # The floor's workers share their machine's connections, so one on each does for all.
+        rows = round(Brief(group).ids * DISTINCT_SHARE)
+        shape = f"{FLOOR},hedge=0,prefetch=1,workers={GROUP_WORKERS},rows={rows}"
+        shape += f",table={3 * machine.options.rows // 1000}"
+        runs = (f"r{it},period={round(GROUP_WORKERS * rows / GROUP_SERVERS / it)}" for it in FLOOR_RATES)
+        table = group.floor("floor", shape, *runs)
+    tables = [it["table"] for it in machine.meet({"table": table}) if it["table"]]
+    if machine.is_observer:
+        machine.keep("floor.txt", "".join(tables).rstrip())
+        print(f"the floor would fill the median server at {results.floor_limit(''.join(tables)):.0f} rows/s")
+
+
+def reference(machine: Machine, tries: str = "3") -> None:
+    """The median of the groups' highest rates that held."""
+    held, (groups, group) = 0.0, groups_of(machine)
+    if group:
+        prepare(group)
+        held = 0.0 if group.is_server else highest_rate(Brief(group), int(tries))
+        group.stop()
+        held = held if group.is_observer else 0.0
+        machine.all_were_right = group.all_were_right
     reports = machine.meet({"held": held, "is_right": machine.all_were_right})
     if machine.is_observer:
         machine.all_were_right = all(report["is_right"] for report in reports)

@@ -7,7 +7,8 @@ These form their own clusters, and remove them:
 
     interactive [SHARE [RUNS [PROGRAM]]]   the standard job at this share of the floor's capacity,
                                            in turn with another release if one is given
-    reference [TRIES]                      the rate that `brief` holds on 12 servers, in groups side by side
+    limit                                  the floor of `brief` on 12 servers, in groups side by side
+    reference [TRIES]                      the rate that `brief` holds on 12 servers, likewise
 
 These are the targets of `brief`. Each ends in a verdict, and a PERCENT is of the reference:
 
@@ -41,6 +42,7 @@ import scenarios
 
 COMMANDS: dict[str, Callable[..., object]] = {
     "interactive": scenarios.interactive,
+    "limit": brief.limit,
     "reference": brief.reference,
     "prepare": brief.prepare,
     "rate": brief.rate,
@@ -69,6 +71,7 @@ def main() -> None:
     parser.add_argument("--embedps", default="embedps", help="the program")
     parser.add_argument("--fanout", default="fanout", help="the floor's program")
     parser.add_argument("--interface", default="eth0", help="on which to count packets")
+    parser.add_argument("--tunnel", default="", metavar="REGEX", help="the processes that carry the network")
     parser.add_argument("--rows", type=int, default=1_000_000, help="in the table, for each server")
     parser.add_argument(
         "--crowd", type=int, metavar="WORKERS", help="for `brief`, in place of its shrunken number"

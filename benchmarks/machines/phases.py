@@ -1,6 +1,7 @@
 """The phases of a run on many machines. Each machine does its own part of every one."""
 
 import argparse
+import collections
 import contextlib
 import gzip
 import json
@@ -100,7 +101,7 @@ class Machine:
             serve = [self.embedps, "serve", "--listen", f"0.0.0.0:{SERVER_PORT}", "--advertise", name]
             place = ["--join", self.seeds, f"--zone=z{zone}", f"--data={self.data / 'node'}"]
             self.spawn("server", *serve, *place, "--http", usage.METRICS_ADDRESS)
-        self.spawn("usage", sys.executable, usage.__file__, self.interface)
+        self.spawn("usage", sys.executable, usage.__file__, self.interface, self.options.tunnel)
 
     def spawn(self, name: str, *command: str) -> None:
         with (self.out / f"{name}.log").open("a") as log:
@@ -118,16 +119,27 @@ class Machine:
         self.meet({})
 
     def form(self, *options: str) -> None:
+        """Keeps when each server was ready, and when each workers' machine had loaded its rows."""
         began = time.time()
         if self.is_observer:
             self.run("init", "--address", self.seeds, "--nodes", str(len(self.servers)), *options)
+        elif self.is_server:
+            usage.wait_until_ready()
         formed = time.time()
         self.announce(0)
+        filling = time.time()
         if not self.is_server and not self.is_observer:
             self.run("bench", "preload", *self.table, *self.share)
-        self.announce(0)
+        reports = self.meet({"host": self.options.host, "done": time.time()})
         if self.is_observer:
-            print(f"formed in {formed - began:.0f} s, and filled in {time.time() - formed:.0f} s")
+            filled = time.time()
+            print(f"formed in {formed - began:.0f} s, and filled in {filled - filling:.0f} s")
+            done = {it["host"]: round(it["done"] - it["clock_offset_ms"] / 1e3, 1) for it in reports}
+            self.keep(
+                "form.json", json.dumps({"began": began, "formed": formed, "filling": filling, "done": done})
+            )
+            self.gather("form", int(began), (int(filling), int(filled)))
+            self.keep("form.status", json.dumps(self.ask("status", "--address", self.seeds)))
 
     def load(self, name: str, warmup_s: int | str, seconds: int | str, *options: str) -> results.Run:
         """Returns the result, on the observer."""
@@ -136,7 +148,7 @@ class Machine:
             window = start + int(warmup_s), start + int(warmup_s) + int(seconds)
             print(f"{name} is timed from {window[0]} to {window[1]}; it is now {time.time():.0f}")
             parts = meeting.host(len(self.workers))[1]
-            return self.judge(name, parts, self.gather(name, start, window))
+            return self.judge(name, parts, *self.gather(name, start, window))
         if not self.is_server:
             (start, ahead_ms), file = meeting.attend(self.observer, {}), self.data / "part.bench"
             file.write_bytes(b"")
@@ -155,27 +167,40 @@ class Machine:
             meeting.attend(self.observer, {"part": self.part, "ahead_ms": ahead_ms}, file.read_bytes())
         return {}
 
-    def gather(self, name: str, start: int, window: tuple[int, int]) -> dict[str, usage.Figures]:
-        """Keeps every machine's samples of a run, and returns what each used in its window."""
-        read = usage.read(self.servers + self.workers, start - usage.SAMPLE_PERIOD_S)
-        samples = {self.names[host]: it for host, it in read.items()}
-        (self.out / f"{name}.samples.gz").write_bytes(gzip.compress(json.dumps(samples).encode(), 3))
-        return {machine: usage.within(it, *window) for machine, it in samples.items()}
+    def gather(
+        self, name: str, start: int, window: tuple[int, int]
+    ) -> tuple[dict[str, usage.Figures], usage.Figures]:
+        """Keeps a run's samples. Returns what each machine used in its window, and all histograms' sum."""
+        read = usage.read(self.servers + self.workers, start - usage.SAMPLE_PERIOD_S, *window)
+        samples = {self.names[host]: it["samples"] for host, it in read.items()}
+        (self.out / f"{name}.samples.gz").write_bytes(
+            gzip.compress(json.dumps(samples, separators=(",", ":")).encode(), 3)
+        )
+        buckets: collections.Counter[str] = collections.Counter()
+        for it in read.values():
+            buckets.update(it["buckets"])
+        return {self.names[host]: it["used"] for host, it in read.items()}, dict(buckets)
 
     def judge(
-        self, name: str, parts: list[tuple[meeting.Report, bytes]], used: dict[str, usage.Figures]
+        self,
+        name: str,
+        parts: list[tuple[meeting.Report, bytes]],
+        used: dict[str, usage.Figures],
+        buckets: usage.Figures,
     ) -> results.Run:
         files = [self.data / f"{name}-{report['part']}.bench" for report, _ in parts]
         for file, (_, record) in zip(files, parts, strict=True):
             file.write_bytes(record)
-        run = self.ask("bench", "merge", *files)
+        # Earlier releases cannot write the steps.
+        steps = [f"--steps={self.out / name}.steps"] if self.embedps == self.options.embedps else []
+        run = self.ask("bench", "merge", *steps, *files)
         if run:
             run["worst_clock_drift_ms"] = round(
                 max(abs(it["clock_offset_ms"] - it["ahead_ms"]) for it, _ in parts), 2
             )
             for side, hosts in ("server", self.servers), ("worker", self.workers):
                 run[f"{side}_machines"] = usage.spread(used, [self.names[host] for host in hosts])
-            run["machines"] = used
+            run["machines"], run["server_histograms"] = used, buckets
             self.keep(f"{name}.json", json.dumps(run, separators=(",", ":")))
         self.keep(f"{name}.status", json.dumps(self.ask("status", "--address", self.seeds)))
         self.all_were_right &= bool(run.get("correct"))

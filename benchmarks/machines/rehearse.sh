@@ -34,6 +34,8 @@ run() {
 signal() { kill "-$1" "$(cat "$folder/10.9.0.$2/data/server.pid")"; }
 links() { for number in "${@:2}"; do ip link set "10.9.0.$number" "$1"; done; }
 
+cc -O2 -pthread -o /run/fanout "$(dirname "$0")/fanout_floor.c" -lm
+run --fanout /run/fanout limit
 run reference 1
 light=(--reference 20000)
 run prepare

@@ -3,8 +3,10 @@
 results.py RUN.json [FAULT=UNIXTIME...]
 """
 
+import collections
 import json
 import math
+import statistics
 import sys
 from pathlib import Path
 from typing import Any
@@ -30,6 +32,25 @@ def floor_capacity(table: str) -> int:
     waits = floor_waits(table)
     limit = max(MAX_WAIT_MS, 2 * waits[min(waits)])
     return max((workers for workers, wait in waits.items() if wait <= limit < math.inf), default=0)
+
+
+def floor_busy(tables: str) -> dict[float, float]:
+    """The median server's busy share, at each rate in rows a second that most groups kept up with."""
+    busy, tried = collections.defaultdict(list), collections.Counter[float]()
+    for line in (it.split() for it in tables.splitlines() if it[:1] == "r" and it[1].isdigit()):
+        tried[offered := 1e3 * float(line[1])] += 1
+        if float(line[4]) <= MAX_WAIT_MS:
+            busy[offered].append(float(line[8]) / 100)
+    return {rate: statistics.median(it) for rate, it in busy.items() if 2 * len(it) > tried[rate]}
+
+
+def floor_limit(tables: str) -> float:
+    """The rows a second that would fill a server's core, on the line through the floor's runs."""
+    busy = floor_busy(tables)
+    if len(busy) < 2:
+        return math.nan
+    slope, idle = statistics.linear_regression(list(busy), list(busy.values()))
+    return (1 - idle) / slope if slope > 0 else math.nan
 
 
 def saved_share(run: Run) -> float:

@@ -1,6 +1,7 @@
 """What each machine used during a run.
 
-Each records its counters and its server's metrics. A caller names a time, and gets the samples since then.
+Each records its counters and its server's metrics. A caller names a run's times, and gets a summary
+of its window and the samples since its start, without the histograms.
 """
 
 import collections
@@ -16,10 +17,13 @@ import urllib.request
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
+
+import processor
 
 PORT = 7404
 METRICS_ADDRESS = "127.0.0.1:7401"
-TIMEOUT_S = 5
+TIMEOUT_S = 10
 SAMPLE_PERIOD_S = 5
 KEPT_SAMPLES = 720
 PAGE_BYTES = 4096
@@ -37,16 +41,23 @@ COUNTED = (
     "copies",
 )
 PEAKS = ("backlog_seconds", "socket_mb")
+# A histogram's buckets are named as in `pull_seconds_bucket{le="0.001"}`.
+BUCKET = "_bucket{"
+LEFT_OUT = "table_|peer_|client_|set_|node_info|(stall|sync)_seconds_bucket"
+READY_POLL_S, READY_PATIENCE_S = 0.5, 300
 
 Figures = dict[str, float]
+Columns = dict[str, list[float]]
 
 
-def serve(interface: str) -> None:
+def serve(interface: str, tunnel: str) -> None:
     samples: collections.deque[Figures] = collections.deque(maxlen=KEPT_SAMPLES)
 
     def record() -> None:
+        users = processor.Users(tunnel)
         while True:
-            samples.append(counters(interface) | metrics())
+            machine = counters(interface) | users.read() | processor.pressure()
+            samples.append(machine | {"loop_us": processor.loop_us()} | metrics())
             time.sleep(SAMPLE_PERIOD_S - time.time() % SAMPLE_PERIOD_S)
 
     threading.Thread(target=record, daemon=True).start()
@@ -54,9 +65,23 @@ def serve(interface: str) -> None:
         while True:
             with contextlib.suppress(OSError, ValueError), door.accept()[0] as asker:
                 asker.settimeout(TIMEOUT_S)
-                since = float(asker.makefile().readline(32))
+                since, opens, closes = map(float, asker.makefile().readline(96).split())
                 wanted = [sample for sample in list(samples) if sample["time"] >= since]
-                asker.sendall(zlib.compress(json.dumps(wanted).encode()))
+                asker.sendall(zlib.compress(json.dumps(summary(wanted, opens, closes)).encode()))
+
+
+def summary(samples: list[Figures], opens: float, closes: float) -> dict[str, Any]:
+    names = sorted({name for sample in samples for name in sample})
+    answered = [it for it in samples if opens <= it["time"] <= closes and "uptime_seconds" in it] or [{}]
+    return {
+        "used": within(samples, opens, closes),
+        "buckets": {it: answered[-1].get(it, 0) - answered[0].get(it, 0) for it in names if BUCKET in it},
+        "samples": {name: [it.get(name, 0) for it in samples] for name in names if BUCKET not in name},
+    }
+
+
+def rows(columns: Columns) -> list[Figures]:
+    return [dict(zip(columns, values, strict=True)) for values in zip(*columns.values(), strict=True)]
 
 
 def counters(interface: str) -> Figures:
@@ -73,6 +98,9 @@ def counters(interface: str) -> Figures:
         "ticks": busy + idle + io,
         "busy": busy,
         "stolen": stolen,
+        "user": user + nice,
+        "system": system + irq + soft,
+        "io_wait": io,
         "free_mib": int(Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0]) >> 10,
         "socket_mb": round(socket_pages * PAGE_BYTES / 1e6, 1),
         "bytes": int(traffic[0]) + int(traffic[8]),
@@ -82,25 +110,35 @@ def counters(interface: str) -> Figures:
 
 
 def metrics() -> Figures:
-    """Of this machine's server, without the histograms' buckets and the zeros. None if it does not answer."""
+    """Of this machine's server, without the zeros. None if it does not answer."""
+    found = re.findall(rf"^embedps_(?!{LEFT_OUT})(\S+) (\S+)$", page("metrics") or "", re.M)
+    return {name.removesuffix("_total"): round(float(it), 3) for name, it in found if float(it)}
+
+
+def page(name: str) -> str | None:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with contextlib.suppress(OSError), opener.open(f"http://{METRICS_ADDRESS}/metrics", timeout=3) as page:
-        found = re.findall(r"^embedps_(?!\w+_bucket|node_info)(\S+) (\S+)$", page.read().decode(), re.M)
-        return {name.removesuffix("_total"): round(float(it), 3) for name, it in found if float(it)}
-    return {}
+    with contextlib.suppress(OSError), opener.open(f"http://{METRICS_ADDRESS}/{name}", timeout=3) as answer:
+        return str(answer.read().decode())
+    return None
 
 
-def read(hosts: list[str], since: float) -> dict[str, list[Figures]]:
-    """Leaves out the machines that do not answer."""
+def wait_until_ready() -> None:
+    deadline = time.monotonic() + READY_PATIENCE_S
+    while page("readyz") is None and time.monotonic() < deadline:
+        time.sleep(READY_POLL_S)
 
-    def ask(host: str) -> list[Figures]:
+
+def read(hosts: list[str], since: float, opens: float, closes: float) -> dict[str, dict[str, Any]]:
+    """Each one's summary. Leaves out the machines that do not answer."""
+
+    def ask(host: str) -> dict[str, Any]:
         with (
             contextlib.suppress(OSError, zlib.error),
             socket.create_connection((host, PORT), TIMEOUT_S) as link,
         ):
-            link.sendall(f"{since}\n".encode())
-            return list(json.loads(zlib.decompress(link.makefile("rb").read())))
-        return []
+            link.sendall(f"{since} {opens} {closes}\n".encode())
+            return dict(json.loads(zlib.decompress(link.makefile("rb").read())))
+        return {}
 
     with ThreadPoolExecutor(128) as pool:
         return {host: it for host, it in zip(hosts, pool.map(ask, hosts), strict=True) if it}
@@ -137,4 +175,4 @@ def spread(used: dict[str, Figures], names: list[str]) -> dict[str, list[float]]
 
 
 if __name__ == "__main__":
-    serve(sys.argv[1])
+    serve(*sys.argv[1:])

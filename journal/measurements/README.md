@@ -28,6 +28,7 @@ These are past runs. [The benchmarks](../../docs/benchmarks.md) have the current
 - [2552: Two builds on the same 64 machines](2552-two-builds-on-the-same-machines.md)
 - [4620: One overloaded set on real machines](4620-overload-on-real-machines.md)
 - [4740: The targets of the full shape, on 256 machines](4740-the-full-shape-on-256-machines.md)
+- [4920: The full shape on 1,000 machines, a second time](4920-the-full-shape-on-1000-machines.md)
 
 ## Overload and faults
 

@@ -43,7 +43,7 @@ COUNTED = (
 PEAKS = ("backlog_seconds", "socket_mb")
 # A histogram's buckets are named as in `pull_seconds_bucket{le="0.001"}`.
 BUCKET = "_bucket{"
-LEFT_OUT = "table_|peer_|client_|set_|node_info|(stall|sync)_seconds_bucket"
+LEFT_OUT = "table_|peer_|client_|set_|node_info|stall_seconds_bucket|sync_seconds_bucket"
 READY_POLL_S, READY_PATIENCE_S = 0.5, 300
 
 Figures = dict[str, float]

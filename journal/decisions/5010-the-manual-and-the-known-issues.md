@@ -29,7 +29,7 @@ None of them showed a fix.
 
 Without that first step, the real test waits 11.5 s even with one cut, since its proxy confirms every packet. So it cannot tell the bug from its own set-up.
 
-Two other bugs got a test: a follower's copy from before `finalize`, and the misleading error of a named writer of 0.4.0. One try to block a writer just after `forget_writer` did not.
+Four other bugs got a test: a follower's copy from before `finalize`, the misleading error of a named writer of 0.4.0, a replaced StatefulSet, and a gradient that overflows. One try to block a writer just after `forget_writer` did not.
 Three bugs that [4890](../reviews/4890-a-second-reading-of-the-round.md) had left open were missing from the list, and were added.
 
 **Wrong guess.** We took "run it again" for tested advice, since the error says the same.

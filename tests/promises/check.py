@@ -1,6 +1,6 @@
 """Checks embedps against the promises in PROMISES.md, from outside. Run it as root, from the project's root.
 
-    check.py                     all scenarios, side by side
+    check.py                     all scenarios but `soak`, which takes an hour, side by side
     check.py NAME...             only these; `list` names them
     check.py self-test           shows, with doctored records, that the oracle can fail
     check.py show FOLDER         the faults and the verdict of a run that was kept
@@ -38,6 +38,7 @@ from run import Run
 from scenarios import SCENARIOS
 
 LIMIT_S = 480  # for one scenario
+LONG = {"soak": 4200}  # these have limits of their own, and run only by name
 SANDBOX = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
 
@@ -80,7 +81,7 @@ def outside(name: str, seed: int, top: Path, keep: bool):
                 stdout=log,
                 stderr=log,
                 env={**environment, "OPENBLAS_NUM_THREADS": "1", "EMBEDPS_TOKEN": secrets.token_hex(16)},
-                timeout=LIMIT_S,
+                timeout=LONG.get(name, LIMIT_S),
                 check=True,
             )
         except subprocess.SubprocessError as error:
@@ -129,7 +130,8 @@ def main() -> int:
     names = [
         name
         for name in SCENARIOS
-        if not options.names or any(re.fullmatch(pattern, name) for pattern in options.names)
+        if name in options.names
+        or (name not in LONG and any(re.fullmatch(pattern, name) for pattern in options.names or [".*"]))
     ]
     if not names:
         parser.error("no such scenario")
@@ -152,7 +154,7 @@ def main() -> int:
             if broken
             else f"held in {', '.join(sorted(tried)) if len(tried) < 5 else f'{len(tried)} scenarios'}"
         )
-        print(f"P{promise:<3}{title:50} {result if tried or broken else 'not exercised'}")
+        print(f"P{promise:<4}{title:50} {result if tried or broken else 'not exercised'}")
     if not any(top.iterdir()):
         top.rmdir()
     return conclude(results)

@@ -10,6 +10,7 @@ BUGS = [
     ),
     ("If a node reboots before a dead one is given up, their shards refuse", [12], ["dead-and-reboot"]),
     ("An overloaded shard queues pushes for seconds", [17], ["crowd-overloaded"]),
+    ("A node that is back on 0.4.0 after `finalize` fails restores and clones", [100], ["upgrade-absentee"]),
 ]
 KNOWN = {name: (promises, title) for title, promises, names in BUGS for name in names}
 
@@ -97,4 +98,11 @@ PROMISES = {
     81: "default timeouts under overload",
     82: "a forgotten name starts anew",
     83: "recover refuses beside old nodes",
+    84: "incremental backups, and restore --at",
+    85: "a restore under a prefix",
+    86: "with Checkpoints, each sample counts once",
+    87: "a disk is added",
+    88: "unread bytes refuse no push",
+    91: "scan",
+    100: "a node that missed the upgrade fails no call",
 }

@@ -13,6 +13,7 @@ import json
 import os
 import random
 import re
+import select
 import shutil
 import signal
 import struct
@@ -293,8 +294,18 @@ class Node:
         return False
 
     def kill(self) -> None:
+        """With several disks it has a child for each, which would stop in good order and keep its port."""
         if self.process and self.examine():
+            children = []
+            for listed in Path(f"/proc/{self.process.pid}/task").glob("*/children"):
+                with contextlib.suppress(OSError):
+                    children += [os.pidfd_open(int(child)) for child in listed.read_text().split()]
             self.process.kill()
+            for child in children:
+                with contextlib.suppress(ProcessLookupError):
+                    signal.pidfd_send_signal(child, signal.SIGKILL)
+                select.select([child], [], [])
+                os.close(child)
             self.process.wait()
             self.process = None
             self.fault("is killed")
@@ -381,6 +392,8 @@ class Node:
         self.kill()
         shutil.rmtree(self.data)
         sh("cp", "-a", copy / "data", self.data)
+        if self.image.exists():  # or the next power cut would destroy the copy
+            sh("sync", "--file-system", self.data)
         if mark != "kept":
             shutil.rmtree(self.marks, ignore_errors=True)
         if mark == "old":

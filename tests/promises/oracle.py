@@ -18,7 +18,14 @@ FRESH = 0.2
 OVERTAKES = "earlier batch was not saved"
 TIMEOUT_SLACK = 3.0  # for a busy machine
 NEVER = 2**32 - 1  # in microseconds since the run began
-BY_SOURCE = {"snapshot": [32], "export": [40], "changes": [39], "copy": [37], "final copy": [36]}
+BY_SOURCE = {
+    "snapshot": [32],
+    "export": [40],
+    "changes": [39],
+    "copy": [37],
+    "final copy": [36],
+    "scan": [91],
+}
 
 
 class Verdict:

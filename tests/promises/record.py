@@ -19,6 +19,8 @@ differ    who, shards, text                  their rows differ from those of a r
 warned    who                                the process got the warning PushesLost
 restore   began, generation, result          "done", "nothing" or "unknown"
 restored  who, began, values, stray          the distinct values in one pull of the restored tables
+life      who, life, world, start, went_back      a rank of job.py has resumed
+raised    who, text                          one has failed, as it does when another is killed
 step      who, began, wait                   only for the figures, since a busy machine decides it
 fact      promises, holds, text              what needs no history to be judged
 fault     text

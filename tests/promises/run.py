@@ -152,7 +152,7 @@ class Run:
         role = settings.get("role", "train")
         token = (
             os.environ["EMBEDPS_TOKEN"]
-            if role in ("catalog", "optimizers", "late_clone")
+            if role in ("catalog", "optimizers", "late_clone", "job")
             else self.tokens["read" if role in ("read", "scan", "changes", "copy") else "train"]
         )
         name = f"{role}{next(self.numbers)}"

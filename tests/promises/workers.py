@@ -423,6 +423,18 @@ class Worker:
                 self.note_whole(name, list(store), list(store.values()), began, now(), "changes")
                 time.sleep(self.pause)
 
+    def arrow(self) -> None:
+        """Reads whole tables with `scan`."""
+        for name in itertools.takewhile(lambda _: self.going(), itertools.cycle(["sum", "life"])):
+            began = now()
+            with contextlib.suppress(embedps.Error, TimeoutError):
+                batches = list(self.open[name].scan())
+                ids = np.concatenate([np.empty(0, np.uint64), *(it["id"].to_numpy() for it in batches)])
+                rows = np.concatenate([[], *(it["vector"].flatten().to_numpy() for it in batches)])
+                self.record.fact([91], len(np.unique(ids)) == len(ids), f"a scan of {name} has a row twice")
+                self.note_whole(name, ids, rows, began, now(), "scan")
+            time.sleep(self.pause)
+
     def copy(self) -> None:
         """Reads a follower's copy, which must be as fresh as the follower's metric says."""
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

@@ -2,6 +2,7 @@
 
 import contextlib
 import subprocess
+from collections import Counter
 from collections.abc import Callable
 
 import numpy as np
@@ -218,4 +219,62 @@ def upgrade_timed(run: Run, nodes: int, zones=0, **options) -> None:
     finalize(run)
     client.table("narrow", 16, **NARROW)
     run.worker(tables=["narrow"])
+    run.finish()
+
+
+@scenario(**upgrading())
+def upgrade_absentee(run: Run) -> None:
+    """After `finalize`, one node still runs the old release. One new client after another opens, alters,
+    swaps, clones and restores tables, and takes a writer's name. Each call must succeed, and be right."""
+    cluster, keys, failures = run.begin(trainers=2, readers=False, shards=3, grace="10m"), np.arange(100), []
+    with embedps.connect(cluster.address) as client:
+        widths = {name: client.table(name, dim).dim for name, dim in (("a", 1), ("b", 2))}
+    absentee = cluster.holders(0)[0]
+    old_disk = absentee.copy_disk()
+    roll(run, [[node] for node in cluster.nodes], CURRENT)
+    finalize(run)
+    absentee.old_disk(old_disk)
+    absentee.release = EARLIER
+    absentee.start()
+    run.must_serve("an old node returned")
+
+    def swap(client: embedps.Client, _) -> None:
+        client.rename_table("a", "b", swap=True)
+        widths["a"], widths["b"] = widths["b"], widths["a"]
+
+    def open_name(client: embedps.Client, _) -> None:
+        found = client.table("a").dim
+        run.fact([80], found == widths["a"], f"the table of width {found} was opened, though it was swapped")
+
+    def write(client: embedps.Client, number: int) -> None:
+        with embedps.connect(cluster.address, writer="job") as writer:
+            table = writer.table(f"t{number}", 1)
+            run.fact([82], writer.resume(table, writer.table("a")) == 0, "a forgotten name has a position")
+            table.push(keys, -np.ones((len(keys), 1), np.float32), batch=0)
+        client.forget_writer("job")
+
+    def alter(client: embedps.Client, number: int) -> None:
+        client.table(f"t{number}").alter(optimizer=embedps.SGD(lr=1.0, max_gradient=9))
+
+    def clone(client: embedps.Client, number: int) -> None:
+        rows = client.clone_table(f"t{number}", f"clone{number}").pull(keys)
+        run.fact([58], (rows == 1).all(), f"a clone has {np.unique(rows)}")
+
+    def restore(client: embedps.Client, number: int) -> None:
+        client.snapshot(path := run.folder / "disks" / f"t{number}", tables=[f"t{number}"]).result()
+        client.restore(path)
+        rows = client.table(f"t{number}").pull(keys)
+        run.fact([34], (rows == 1).all(), f"a restored table has {np.unique(rows)}")
+
+    for number, _ in enumerate(rounds(40)):
+        for call in swap, open_name, write, alter, clone, restore:
+            try:
+                with embedps.connect(cluster.address) as client:
+                    call(client, number)
+            except (embedps.Error, TimeoutError, ValueError) as error:
+                failures.append((call.__name__, repr(error)))
+    counts = Counter(name for name, _ in failures)
+    run.fact([100], not failures, f"in {number + 1} rounds, {counts} failed: {dict(failures)}")
+    terminate([absentee])
+    absentee.release = CURRENT
     run.finish()

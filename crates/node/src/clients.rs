@@ -1,7 +1,7 @@
 //! Clients' connections. Every request passes through here, and one that its connection's token does not allow goes no
 //! further. The way back is in [`crate::outlets`].
 //!
-//! A step sends a node many small requests at once. All that one read has brought share one [`Permit`], and several reads one [message](crate::handover) to the
+//! A step sends a node many small requests at once. All that one read has brought share one [`Permit`] and one message to the
 //! driver. Ordinary pulls do not go there at all, but straight to the [rows](crate::rows), or in a crowd by way of a [line](crate::admission).
 
 use std::net::SocketAddr;
@@ -17,7 +17,6 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use crate::admission::PullAdmission;
 use crate::allowance::{Allowance, least_time};
 use crate::audit;
-use crate::handover::Handover;
 use crate::huge_pulls::large_time;
 use crate::inbox::Inbox;
 use crate::intake::{LARGE_BYTES, Permit, price, price_beside_line};
@@ -39,7 +38,6 @@ struct ClientConnection<'a> {
     caller: Caller,
     inbox: &'a Inbox,
     shards: &'a Shards,
-    handover: Handover<'a>,
 }
 
 impl Drop for ClientConnection<'_> {
@@ -62,24 +60,15 @@ pub(crate) async fn serve(
 ) -> Result<(), Error> {
     let outlet = Outlet::new(from, access.clone(), slot.reserve(), inbox.answers.clone());
     let caller = Caller::new(id.0, from.ip(), access.prefix.clone());
-    let open = ClientConnection {
-        id,
-        outlet,
-        access,
-        slot,
-        caller,
-        inbox,
-        shards,
-        handover: Handover::new(id, inbox),
-    };
+    let open = ClientConnection { id, outlet, access, slot, caller, inbox, shards };
     inbox.opened(id, open.outlet.clone());
     let turns = inbox.admission.open(id, open.outlet.clone(), writer.send_queue());
     let share = writer.send_queue().map(|socket| inbox.gate.unread.open(id, socket));
     // In this order, the answers to the pulls of one read are written together, while they are in the cache.
     tokio::select! {
         biased;
-        result = open.handover.beside(open.read_requests(&mut reader, share)) => result,
-        () = open.handover.beside(open.serve_turns(turns)) => Ok(()),
+        result = open.read_requests(&mut reader, share) => result,
+        () = open.serve_turns(turns) => Ok(()),
         result = tokio::task::unconstrained(writer.drain(&open.outlet.outbox)) => result,
         () = open.slot.displaced() => Ok(()),
         never = keep_alive(&open.outlet.outbox) => match never {},
@@ -247,7 +236,7 @@ impl ClientConnection<'_> {
 
     fn serve(&self, mut requests: Vec<Request>, permit: Permit) {
         if let Some(permit) = self.shards.serve_pulls(&mut requests, &self.outlet, permit) {
-            self.handover.add(self.inbox.screen(requests, permit));
+            self.inbox.requests(self.id, requests, permit);
         }
     }
 

@@ -220,9 +220,7 @@ impl Driver {
     fn handle_client(&mut self, input: FromClient) {
         match input {
             FromClient::Opened(id, responses) => self.clients.open(id, responses),
-            FromClient::Requests(id, reads) => {
-                reads.into_iter().for_each(|read| self.handle_requests(id, read))
-            }
+            FromClient::Requests(id, requests) => self.handle_requests(id, requests),
             FromClient::Arriving(id) => self.node.note_arrival(embedps_net::now(), id),
             FromClient::Closed(id) => {
                 self.node.note_closed(embedps_net::now(), id);

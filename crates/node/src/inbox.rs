@@ -38,7 +38,7 @@ pub(crate) enum Urgent {
 /// In the order in which it happened on each connection.
 pub(crate) enum FromClient {
     Opened(ConnectionId, Outlet),
-    Requests(ConnectionId, Vec<Requests>),
+    Requests(ConnectionId, Requests),
     Arriving(ConnectionId),
     Closed(ConnectionId),
 }
@@ -166,7 +166,7 @@ impl Inbox {
     }
 
     /// The caller's task reads the payloads of pushes, so that the driver need not.
-    pub(crate) fn screen(&self, requests: Vec<Request>, permit: Permit) -> Requests {
+    pub(crate) fn requests(&self, id: ConnectionId, requests: Vec<Request>, permit: Permit) {
         let map = self.map();
         let screen = |request: Request| {
             // Most relayed pushes are for other nodes to read, and one thread gains nothing by reading the rest early.
@@ -177,16 +177,13 @@ impl Inbox {
             (request, screened)
         };
         let requests = requests.into_iter().map(screen).collect();
-        Requests { requests, queued: embedps_net::now(), permit }
+        let requests = Requests { requests, queued: embedps_net::now(), permit };
+        let _ = self.clients.send(FromClient::Requests(id, requests));
     }
 
     fn should_lead(&self, map: &ClusterMap, request: &Request) -> bool {
         let placement = request.op.shard().and_then(|shard| map.shards.get(shard.0 as usize));
         placement.is_some_and(|it| it.target.first() == Some(&self.address))
-    }
-
-    pub(crate) fn requests(&self, id: ConnectionId, reads: Vec<Requests>) {
-        let _ = self.clients.send(FromClient::Requests(id, reads));
     }
 
     pub(crate) fn map(&self) -> Option<Arc<ClusterMap>> {

@@ -141,12 +141,6 @@ impl Lane {
     }
 }
 
-impl Permit {
-    pub(crate) fn bytes(&self) -> usize {
-        self.bytes
-    }
-}
-
 impl Drop for Permit {
     fn drop(&mut self) {
         let Some(spent_bytes) = &self.lane.spent_bytes else { return self.lane.room.add_permits(self.bytes) };

@@ -22,7 +22,6 @@ mod cores;
 mod driver;
 mod express;
 mod failpoints;
-mod handover;
 mod http;
 mod huge_pulls;
 mod identity;

@@ -3,6 +3,7 @@
 from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, RustTest, Seeds, story
 
 WINDOW = "crates/client/src/core/window.rs"
+FLIGHT = "crates/client/src/core/window/flight.rs"
 GATE = "crates/node/src/memory.rs"
 VETTING = f"{REPLICA}/leader/vetting.rs"
 SESSIONS = "crates/replica/src/push/sessions.rs"
@@ -41,7 +42,7 @@ BUGS = [
     Bug(
         "retry-as-new",
         "After an election, the client sends its unanswered pushes under a new identity.",
-        [Edit(WINDOW, "if !flight.is_on_course(", f"if {REELECTED} {{ {FORGET_TAGS} }} @")],
+        [Edit(FLIGHT, "if !flight.is_on_course(", f"if {REELECTED} {{ {FORGET_TAGS} }} @")],
         Seeds("AppliedTwice"),
     ),
     Bug(

@@ -9,14 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::Callee;
-use embedps_protocol::{Address, Answer, ClusterMap, CutStep, Decline, Op, ShardId, WorkerMap};
+use embedps_protocol::{Address, Answer, ClusterMap, CutStep, Decline, Op, ShardId, SignedClaim, WorkerMap};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until};
 
 use crate::ask::{Pulse, QUICK, Question, SLOW, excuse};
-use crate::scan::saved;
-use crate::{Admin, Error, MIN_PATIENCE, RETRY_PAUSE};
+use crate::patience::RETRY_PAUSE;
+use crate::{Admin, Error, MIN_PATIENCE};
 
 /// Only a leader takes such a request up, so asking the others costs next to nothing.
 const LATE_AFTER: Duration = Duration::from_millis(100);
@@ -218,4 +218,8 @@ impl<'a> Caller<'a> {
         let nodes = self.map.nodes.keys().chain(&self.admin.seeds).filter(|node| !silent.contains(node));
         nodes.cycle().nth(self.map_turn).cloned()
     }
+}
+
+pub(crate) fn saved(answer: Answer) -> Option<SignedClaim> {
+    if let Answer::Saved { claim, .. } = answer { Some(claim) } else { None }
 }

@@ -11,8 +11,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::ask::{Question, Reply, SLOW, excuse};
 use crate::caller::{Caller, routes};
-use crate::text::listed;
-use crate::{Admin, Error, MIN_PATIENCE, RETRY_PAUSE, without_repeats};
+use crate::patience::RETRY_PAUSE;
+use crate::words::{listed, without_repeats};
+use crate::{Admin, Error, MIN_PATIENCE};
 
 /// Time enough for several elections.
 pub(crate) const CATALOG_PATIENCE: Duration = Duration::from_secs(20);

@@ -4,8 +4,7 @@ use std::fmt;
 
 use embedps_protocol::ShardId;
 
-use crate::text::group_names;
-use crate::{Error, RecoveryPlan};
+use crate::words::group_names;
 
 /// A group for which no source contains all others.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,36 +17,11 @@ pub struct Fork {
     pub kept: Option<String>,
 }
 
-/// The first that contains all others, or `None` if the operator must choose.
-///
-/// Only those that contain the `kept` one compete, so naming a source never loses what has gone on from it.
-pub(crate) fn choose<'a, T>(
-    all: &'a [T],
-    kept: Option<&T>,
-    contains: impl Fn(&T, &T) -> bool,
-) -> Option<&'a T> {
-    let rivals = Vec::from_iter(all.iter().filter(|it| kept.is_none_or(|kept| contains(it, kept))));
-    rivals.iter().copied().find(|it| rivals.iter().all(|other| contains(it, other)))
-}
-
 /// As `--keep` names it.
-fn keep_option(shard: ShardId) -> String {
+pub(crate) fn keep_option(shard: ShardId) -> String {
     match shard {
         ShardId::CATALOG => "--keep catalog=SOURCE".into(),
         ShardId(number) => format!("--keep {number}=SOURCE"),
-    }
-}
-
-impl RecoveryPlan {
-    /// Fails while the operator has a source to name.
-    pub fn check_forks(&self) -> Result<(), Error> {
-        let Some(first) = self.forks.first() else { return Ok(()) };
-        Err(Error::Invalid(format!(
-            "nothing was changed: only you can choose what to keep of {}. Add `{}`{}, with a source that the plan lists",
-            group_names(&Vec::from_iter(self.forks.iter().map(|it| it.shard))),
-            keep_option(first.shard),
-            if self.forks.len() > 1 { " and so on for each" } else { "" },
-        )))
     }
 }
 
@@ -60,22 +34,5 @@ impl fmt::Display for Fork {
         }
         writeln!(f, " Pushes that only the others hold are not kept.")?;
         self.sources.iter().try_for_each(|(name, what)| writeln!(f, "  {name}: {what}"))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_kept_source_gives_way_only_to_one_that_has_gone_on_from_it() {
-        let chosen = |all: &[&'static str], kept: Option<&'static str>| {
-            choose(all, kept.as_ref(), |one, other| one.starts_with(other)).copied()
-        };
-        assert_eq!(chosen(&["a", "abc", "ab"], None), Some("abc"));
-        let forked = ["a", "ab", "abc", "ax"];
-        assert_eq!(chosen(&forked, None), None);
-        let kept = ["a", "ab", "ax"].map(|kept| chosen(&forked, Some(kept)));
-        assert_eq!(kept, [None, Some("abc"), Some("ax")]);
     }
 }

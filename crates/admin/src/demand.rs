@@ -7,7 +7,7 @@ use embedps_protocol::{Activity, Address, ClientLoad, ClusterMap, Demand, Load, 
 use serde::Serialize;
 
 use crate::outliers::median;
-use crate::text::{Age, Count, group_names, listed};
+use crate::words::{Age, Count, group_names, listed};
 use crate::{GroupStatus, NodeStatus, Reports};
 
 /// By what factor a tail must have risen, and to how many milliseconds. A node cannot time a pull's wait in its socket, so workers

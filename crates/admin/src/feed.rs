@@ -24,7 +24,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::ask::{Pulse, QUICK, Question, SLOW, excuse};
-use crate::{Admin, Error, RETRY_PAUSE};
+use crate::patience::RETRY_PAUSE;
+use crate::{Admin, Error};
 
 const LATE_AFTER: Duration = Duration::from_millis(750);
 /// For a voter that was late for others, and has not been heard since.

@@ -6,12 +6,11 @@
 use std::collections::BTreeMap;
 
 use embedps_protocol::{
-    Address, ClusterMap, Durability, HashRange, History, Impasse, Loss, Member, Membership, NodeState, Phase,
-    Relic, ReplicaReport, Settings, ShardId,
+    Address, ClusterMap, Durability, HashRange, History, Impasse, Level, Loss, Member, Membership,
+    NodeReport, NodeState, Phase, Relic, ReplicaReport, Settings, ShardId,
 };
 
 use crate::Reports;
-use crate::releases::is_outdated;
 
 /// All that is known of one group.
 pub(crate) struct Group<'a> {
@@ -263,4 +262,13 @@ pub(crate) fn sorted<'a>(nodes: impl Iterator<Item = &'a Address>) -> Vec<&'a Ad
     let mut nodes: Vec<_> = nodes.collect();
     nodes.sort();
     nodes
+}
+
+pub(crate) fn is_alive(group: &Group) -> bool {
+    group.leader().is_some() || group.is_fresh()
+}
+
+/// Whether the node runs release 0.4.0 or an earlier one.
+pub(crate) fn is_outdated(report: &NodeReport) -> bool {
+    report.levels.newest < Level::THIRD
 }

@@ -10,8 +10,9 @@ use embedps_protocol::{Answer, ClusterId, ClusterMap, Decline, Level, MapUpdate,
 use tokio::time::{Instant, sleep};
 
 use crate::ask::{SLOW, excuse};
-use crate::text::listed;
-use crate::{Admin, Error, RETRY_PAUSE, Status, without_repeats};
+use crate::patience::RETRY_PAUSE;
+use crate::words::{listed, without_repeats};
+use crate::{Admin, Error, Status};
 
 impl Admin {
     /// Waits for that many nodes, forms a cluster of them, and waits until it is healthy and its catalog takes reservations.

@@ -7,7 +7,7 @@ use embedps_protocol::{Address, ClusterMap, HotId, Load, ShardId};
 use serde::Serialize;
 
 use crate::Reports;
-use crate::text::group_names;
+use crate::words::group_names;
 
 const MAX_HOT_IDS: usize = 10;
 const MAX_EVENTS: usize = 30;

@@ -12,8 +12,8 @@ use embedps_protocol::{Address, Claim, ClusterMap, Level, ShardId, Tenure, Verdi
 use embedps_table::{Doubt, Table, TableId, TableSet};
 
 use crate::group::groups;
-use crate::text::listed;
-use crate::{Error, RecoveryOptions, RecoveryPlan, Reports};
+use crate::words::listed;
+use crate::{Error, RecoveryOptions, Reports};
 
 /// What a restart of the catalog does about other lines of maps. It is empty if there are none.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -49,7 +49,7 @@ pub struct Line {
 }
 
 /// Whether the claim is of a map that neither leads to this one, nor has been given up by an earlier `recover`.
-fn is_apart(map: &ClusterMap, claim: &Claim) -> bool {
+pub(crate) fn is_apart(map: &ClusterMap, claim: &Claim) -> bool {
     matches!(map.judge(claim), Verdict::Ahead | Verdict::Contradicted)
 }
 
@@ -62,62 +62,8 @@ fn contains(map: &ClusterMap, other: &ClusterMap) -> bool {
         || decision(other).is_some_and(|it| decision(map) == Some(it) || map.judge(&it) == Verdict::Held)
 }
 
-impl RecoveryPlan {
-    /// One node for each map that [`Self::draw_among`] needs beside `map`.
-    pub fn holders_of_other_maps<'a>(map: &ClusterMap, reports: &'a Reports) -> Vec<&'a Address> {
-        let mut holders = Vec::from_iter(
-            reports.iter().filter(|(_, it)| it.map_version > 0 && is_apart(map, &it.map_claim)),
-        );
-        holders.sort_by_key(|(_, report)| (report.map_claim.history, report.map_claim.position));
-        holders.dedup_by_key(|(_, report)| report.map_claim);
-        holders.into_iter().map(|(node, _)| node).collect()
-    }
-
-    /// As [`Self::draw_with`], where nodes also hold `others`. Returns the map that the plan goes by.
-    pub fn draw_among(
-        map: &Arc<ClusterMap>,
-        others: &[Arc<ClusterMap>],
-        watch: &[Reports],
-        options: &RecoveryOptions,
-    ) -> (Self, Arc<ClusterMap>) {
-        let mut plan = Self::draw_with(map, watch, options);
-        let restarts_catalog = plan.restarts.iter().any(|it| it.shard == ShardId::CATALOG);
-        let Some(reports) = watch.last().filter(|_| restarts_catalog) else { return (plan, map.clone()) };
-        let mut tips = Vec::<&Arc<ClusterMap>>::new();
-        let mut all = Vec::from_iter([map].into_iter().chain(others));
-        all.sort_by_key(|it| std::cmp::Reverse(it.version));
-        for map in all {
-            tips.extend(tips.iter().all(|later| is_apart(later, &map.claim())).then_some(map));
-        }
-        let kept = choose(&tips, reports, options);
-        let forwarded = kept.filter(|_| tips.len() == 1).and_then(|map| fast_forward(map, reports));
-        let kept = forwarded.as_ref().or(kept);
-        let lines = Lines::of(&tips, kept, reports);
-        let mut kept = kept.unwrap_or(map).clone();
-        if !Arc::ptr_eq(&kept, map) {
-            plan = Self::draw_with(&kept, watch, options);
-        }
-        for catalog in plan.restarts.iter_mut().filter(|it| it.shard == ShardId::CATALOG) {
-            catalog.tables = lines.parked.values().cloned().collect();
-        }
-        // That shards have forgotten a writer is a fact about them, whichever line has recorded it.
-        for other in tips {
-            if other.claim() != kept.claim() {
-                Arc::make_mut(&mut kept).keep_forgotten_writers(other);
-            }
-        }
-        // The operator's consent is for this run alone. Shards refuse any other table that they have dropped.
-        let emptied = lines.emptied.iter().filter_map(|name| Some(kept.tables.named(name)?.id));
-        let with_gaps = BTreeSet::from_iter(emptied.filter(|_| kept.level >= Level::THIRD));
-        if with_gaps != kept.rulings.with_gaps {
-            Arc::make_mut(&mut kept).rulings.with_gaps = with_gaps;
-        }
-        (Self { lines, ..plan }, kept)
-    }
-}
-
 /// `tips` are the last maps of their lines, with the highest version first.
-fn choose<'a>(
+pub(crate) fn choose<'a>(
     tips: &[&'a Arc<ClusterMap>],
     reports: &Reports,
     options: &RecoveryOptions,
@@ -131,7 +77,7 @@ fn choose<'a>(
 /// The map with the changes that only shards still know of, as when every node has lost its log.
 ///
 /// `None` unless each of those is known to undo nothing that the map has decided. The shards then park what it lacks.
-fn fast_forward(map: &ClusterMap, reports: &Reports) -> Option<Arc<ClusterMap>> {
+pub(crate) fn fast_forward(map: &ClusterMap, reports: &Reports) -> Option<Arc<ClusterMap>> {
     let strays = reports.values().flat_map(|it| &it.stray_tables);
     let strays =
         strays.filter(|(claim, table)| table.doubt().is_none() && map.judge(claim) == Verdict::Ahead);
@@ -189,7 +135,7 @@ fn has_the_splits(map: &ClusterMap, other: &ClusterMap, reports: &Reports) -> bo
 }
 
 impl Lines {
-    fn of(tips: &[&Arc<ClusterMap>], kept: Option<&Arc<ClusterMap>>, reports: &Reports) -> Self {
+    pub(crate) fn of(tips: &[&Arc<ClusterMap>], kept: Option<&Arc<ClusterMap>>, reports: &Reports) -> Self {
         let is_kept = |map: &ClusterMap| kept.is_some_and(|it| it.claim() == map.claim());
         let given_up = Vec::from_iter(tips.iter().filter(|it| kept.is_none_or(|kept| !contains(kept, it))));
         let describe = |map: &&Arc<ClusterMap>| Line {

@@ -10,7 +10,7 @@ use std::fmt;
 use embedps_protocol::{Address, Holder, Membership, ShardId};
 
 use crate::group::Group;
-use crate::text::{group_names, listed};
+use crate::words::{group_names, listed};
 
 /// Disks that a halt has shown to be old, and the shards on them that have not halted.
 #[derive(Clone, Debug, PartialEq)]

@@ -12,9 +12,11 @@ use embedps_protocol::{Answer, ClusterMap, Decline, HistoryId, Op, OrderStep, Sh
 use futures_util::stream::{self, StreamExt};
 
 use crate::ask::{SLOW, excuse};
+use crate::error::AGAIN;
+use crate::patience::{MAX_SILENCE, RETRY_PAUSE};
 use crate::rewound::Rewound;
-use crate::text::group_names;
-use crate::{Backup, Error, Io, RETRY_PAUSE, RecoveryPlan, Restart, Review, Survey};
+use crate::words::group_names;
+use crate::{Backup, Error, Io, RecoveryPlan, Restart, Review, Survey};
 
 /// Each may take two seconds, while its node waits for word from the dead.
 const PARALLEL_ORDERS: usize = 128;
@@ -22,10 +24,6 @@ const PARALLEL_ORDERS: usize = 128;
 const ORDER_PAUSE: Duration = Duration::from_millis(50);
 /// Each has a file of the snapshot open.
 const PARALLEL_REFILLS: usize = 8;
-/// Time for a node to be restarted. After that, another plan is better than waiting.
-pub(crate) const MAX_SILENCE: Duration = Duration::from_secs(20);
-
-pub(crate) const AGAIN: &str = "run `embedps recover` again";
 
 /// The orders of one wave are given together, and only if none before was refused.
 #[derive(Clone, Copy, PartialEq)]

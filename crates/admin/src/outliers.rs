@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embedps_protocol::{Activity, Address};
-use serde::Serialize;
 
-use crate::text::{Count, listed};
+use crate::node_status::Times;
+use crate::words::{Count, listed};
 use crate::{GroupStatus, NodeStatus, Reports};
 
 /// An outlier is at least this many times the median.
@@ -17,21 +17,6 @@ const FACTOR: f64 = 3.0;
 const MIN_HOT_ROWS_PER_S: f64 = 1000.0;
 /// Of the slow nodes, and of the hot shards, this many get a warning of their own.
 const MAX_WARNINGS: usize = 4;
-
-/// A node's times over the last seconds. One is `None` if too little happened to tell.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Times {
-    /// In which it answers other nodes, as seen by the one that finds it fastest.
-    pub round_trip_ms: Option<f64>,
-    /// How late its timers run.
-    pub stall_ms: Option<f64>,
-    /// From taking a pull to having its rows.
-    pub pull_ms: Option<f64>,
-    /// From taking a push to acknowledging it. It depends on other nodes, so it is no sign.
-    pub push_ms: Option<f64>,
-    /// Until a write to its log is synced.
-    pub sync_ms: Option<f64>,
-}
 
 struct Sign {
     time_ms: fn(&Times) -> Option<f64>,

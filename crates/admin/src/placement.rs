@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use embedps_protocol::{Address, ClusterMap, FailureDomain, Settings, ShardId, Shortfall};
 
 use crate::group::Group;
-use crate::text::{group_names, listed};
+use crate::words::{group_names, listed};
 
 /// What keeps repairs from being made.
 pub(crate) fn problems(shortfall: Option<&Shortfall>) -> Option<String> {

@@ -5,7 +5,7 @@ use std::fmt;
 
 use embedps_protocol::{ShardId, Source};
 
-use crate::text::{group_names, listed};
+use crate::words::{group_names, listed};
 use crate::{Fork, RecoveryPlan, Remains, Restart, SNAPSHOT};
 
 impl RecoveryPlan {

@@ -7,7 +7,7 @@ use embedps_protocol::{Address, ClusterMap, Impasse, NodeState, Phase, ShardId};
 use crate::NodeStatus;
 use crate::group::{Group, sorted};
 use crate::remains::{lacks_rows, remains};
-use crate::text::{group_names, listed};
+use crate::words::{group_names, listed};
 
 /// One survey cannot tell whether a repair advances, so it promises nothing.
 const WAIT: &str = "Wait while that advances, and take no other node down meanwhile";

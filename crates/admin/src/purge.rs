@@ -12,7 +12,7 @@ use embedps_protocol::{Address, Answer, ClusterId, ClusterMap, Doubt, Level, Op,
 use serde::{Serialize, Serializer};
 
 use crate::group::{groups, sorted};
-use crate::text::{columns, group_names, listed};
+use crate::words::{columns, group_names, listed};
 use crate::{Admin, Error, Reports};
 
 /// The files of one replica, or one damaged log.
@@ -33,7 +33,7 @@ pub struct SetAsideStatus {
 
 fn shard_if_any<S: Serializer>(shard: &Option<ShardId>, to: S) -> Result<S::Ok, S::Error> {
     match shard {
-        Some(shard) => crate::status::number_or_name(shard, to),
+        Some(shard) => crate::words::number_or_name(shard, to),
         None => to.serialize_none(),
     }
 }

@@ -9,8 +9,8 @@ use embedps_protocol::{Address, NodeState};
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::DRAIN_POLL;
-use crate::text::listed;
-use crate::{Admin, Error, without_repeats};
+use crate::words::{listed, without_repeats};
+use crate::{Admin, Error};
 
 impl Admin {
     /// Waits, however long it takes, until each node runs a process that began after `drained_at`, and then undoes their drain.

@@ -11,14 +11,13 @@ use embedps_net::Callee;
 use embedps_protocol::{Address, ClusterMap, HistoryId, Level, Op, ShardId, Source};
 use futures_util::future::join_all;
 
-use crate::orders::{AGAIN, Orders, announce_choice};
+use crate::error::AGAIN;
+use crate::orders::{Orders, announce_choice};
 use crate::ownership::settle;
+use crate::reports::Silences;
 use crate::survey::map_of;
-use crate::text::group_names;
-use crate::{
-    Backup, Error, Force, Io, RecoveryOptions, RecoveryPlan, Restart, Silences, Status, Survey,
-    without_repeats,
-};
+use crate::words::{group_names, without_repeats};
+use crate::{Backup, Error, Force, Io, RecoveryOptions, RecoveryPlan, Restart, Status, Survey};
 
 /// Together, several times the longest election.
 const WATCH_SURVEYS: usize = 5;

@@ -11,16 +11,14 @@ use embedps_protocol::{
 use futures_util::{StreamExt, stream};
 
 use crate::ask::SLOW;
+use crate::error::AGAIN;
 use crate::group::{Group, groups};
-use crate::orders::AGAIN;
+use crate::patience::RETRY_PAUSE;
 use crate::plan::has_failed_since;
 use crate::recover::Run;
 use crate::restart::STURDY_VOTERS;
-use crate::text::group_names;
-use crate::{
-    Error, GroupStatus, Io, PARALLEL_REQUESTS, RETRY_PAUSE, Recovery, RecoveryOptions, Restart, Status,
-    Survey,
-};
+use crate::words::group_names;
+use crate::{Error, GroupStatus, Io, PARALLEL_REQUESTS, Recovery, RecoveryOptions, Restart, Status, Survey};
 
 /// A group that has needed `recover` again for so long is not just electing. Nor is one that was left alone.
 const MAX_STANDSTILL: Duration = Duration::from_secs(5);

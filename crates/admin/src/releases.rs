@@ -3,16 +3,12 @@
 //! Release 0.4.0 fences no writer on a shard that it restarts, and drops the tables that a recovered catalog lacks. And until the
 //! upgrade is finalized, a shard's log has no way to refuse a table that it had dropped, and that such a catalog brings back.
 
-use embedps_protocol::{Address, ClusterMap, Level, NodeReport, ShardId};
+use embedps_protocol::{Address, ClusterMap, Level, ShardId};
 
-use crate::text::{group_names, listed};
+use crate::group::is_outdated;
 use crate::upgrade::active_level;
+use crate::words::{group_names, listed};
 use crate::{Error, RecoveryPlan, Reports, Restart};
-
-/// Whether the node runs release 0.4.0 or an earlier one.
-pub(crate) fn is_outdated(report: &NodeReport) -> bool {
-    report.levels.newest < Level::THIRD
-}
 
 impl Restart {
     /// The nodes of an earlier release that would carry it out, or follow its map. It must not begin while there are any.

@@ -9,7 +9,6 @@ use std::collections::BTreeSet;
 
 use embedps_protocol::{Address, Ancestry, History, Lineage, Position, ShardId, Source, Tenancy};
 
-use crate::choice::choose;
 use crate::group::Group;
 use crate::snapshot_cuts::SnapshotCut;
 
@@ -245,4 +244,33 @@ fn gather(group: &Group, earlier: &[Remains]) -> Vec<Remains> {
         (it.competes(), it.competes() || is_some, it.is_whole(), history.id == members.history.id, *progress)
     });
     all.into_iter().rev().map(|(it, ..)| it).collect()
+}
+
+/// The first that contains all others, or `None` if the operator must choose.
+///
+/// Only those that contain the `kept` one compete, so naming a source never loses what has gone on from it.
+pub(crate) fn choose<'a, T>(
+    all: &'a [T],
+    kept: Option<&T>,
+    contains: impl Fn(&T, &T) -> bool,
+) -> Option<&'a T> {
+    let rivals = Vec::from_iter(all.iter().filter(|it| kept.is_none_or(|kept| contains(it, kept))));
+    rivals.iter().copied().find(|it| rivals.iter().all(|other| contains(it, other)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_kept_source_gives_way_only_to_one_that_has_gone_on_from_it() {
+        let chosen = |all: &[&'static str], kept: Option<&'static str>| {
+            choose(all, kept.as_ref(), |one, other| one.starts_with(other)).copied()
+        };
+        assert_eq!(chosen(&["a", "abc", "ab"], None), Some("abc"));
+        let forked = ["a", "ab", "abc", "ax"];
+        assert_eq!(chosen(&forked, None), None);
+        let kept = ["a", "ab", "ax"].map(|kept| chosen(&forked, Some(kept)));
+        assert_eq!(kept, [None, Some("abc"), Some("ax")]);
+    }
 }

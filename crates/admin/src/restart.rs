@@ -11,8 +11,7 @@ use embedps_table::Table;
 use indexmap::IndexSet;
 
 use crate::Reports;
-use crate::group::{Group, sorted};
-use crate::plan::is_alive;
+use crate::group::{Group, is_alive, sorted};
 use crate::remains::{Offer, Pick, Remains, pick};
 
 /// The fewest voters that outlast the loss of one.

@@ -11,11 +11,11 @@ use std::collections::BTreeMap;
 
 use embedps_protocol::{Address, ClusterMap, Op, Phase, ShardId, Source, SplitStep, Tenancy};
 
-use crate::group::{Group, groups};
+use crate::group::{Group, groups, is_alive};
 use crate::ownership::settle;
-use crate::plan::{is_alive, is_stuck};
+use crate::plan::is_stuck;
 use crate::restart::restart;
-use crate::text::{group_names, listed};
+use crate::words::{group_names, listed};
 use crate::{Remains, Reports, Restart};
 
 /// What follows from a look at a group that has been stopped.

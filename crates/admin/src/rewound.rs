@@ -12,7 +12,7 @@ use embedps_table::{TableId, TableSet};
 
 use crate::caller::routes;
 use crate::group::{Group, groups};
-use crate::orders::MAX_SILENCE;
+use crate::patience::MAX_SILENCE;
 use crate::scan::writer_page;
 use crate::{Admin, Backup, Error, Io, Owner, Restart, Survey, ask_every_shard};
 

@@ -13,7 +13,7 @@ use embedps_protocol::{
 };
 use embedps_table::{Cursor, TableId};
 
-use crate::caller::Caller;
+use crate::caller::{Caller, saved};
 use crate::{Admin, Error};
 
 /// Enough to follow a shard that has moved. The next renewal tries again.
@@ -31,10 +31,6 @@ pub struct Scan<'a> {
 pub struct CutLease<'a> {
     caller: Caller<'a>,
     key: u64,
-}
-
-pub(crate) fn saved(answer: Answer) -> Option<SignedClaim> {
-    if let Answer::Saved { claim, .. } = answer { Some(claim) } else { None }
 }
 
 pub(crate) fn writer_page(answer: Answer) -> Option<WriterPage> {

@@ -12,8 +12,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::catalog::CATALOG_PATIENCE;
 use crate::group::Group;
-use crate::text::listed;
-use crate::{Admin, Error, GroupStatus, Reports, without_repeats};
+use crate::words::{listed, without_repeats};
+use crate::{Admin, Error, GroupStatus, Reports};
 
 const POLL: Duration = Duration::from_millis(250);
 

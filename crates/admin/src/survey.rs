@@ -1,6 +1,6 @@
 //! Finds the newest map that any node holds, and has every node in it report on itself.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::ask::{SLOW, excuse};
 use crate::group::groups;
-use crate::{Admin, Error, Io, RETRY_PAUSE, RecoveryPlan, Reports, Status};
+use crate::patience::RETRY_PAUSE;
+use crate::reports::{Silence, Silences};
+use crate::{Admin, Error, Io, RecoveryPlan, Reports, Status};
 
 /// Nodes that are asked at once. Even a dead zone of a thousand nodes then costs a few timeouts.
 const PARALLEL_NODES: usize = 256;
@@ -30,18 +32,6 @@ pub struct Survey {
     pub map: Arc<ClusterMap>,
     pub reports: Reports,
     pub(crate) silences: Silences,
-}
-
-/// Of each node that was asked and gave no report.
-pub(crate) type Silences = BTreeMap<Address, Silence>;
-
-/// Why a node gave no report.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Silence {
-    /// In words.
-    pub(crate) why: String,
-    /// Whether a node runs there, and turned this command away. It may well be serving.
-    pub(crate) turned_away: bool,
 }
 
 /// The nodes that `recover` must hear though the newest map may lack them. A catalog that was rolled back forgets the nodes that

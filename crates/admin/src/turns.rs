@@ -13,7 +13,8 @@ use embedps_protocol::{Address, Answer, Op, TURN_LEASE};
 use futures_util::future::{Either, join_all, select};
 
 use crate::ask::QUICK;
-use crate::{Error, Io, RETRY_PAUSE, Recovery, RecoveryPlan};
+use crate::patience::RETRY_PAUSE;
+use crate::{Error, Io, Recovery, RecoveryPlan};
 
 const RENEWAL_PAUSE: Duration = Duration::from_millis(500);
 /// A node that misses the end of a turn lets it run out.

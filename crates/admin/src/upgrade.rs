@@ -12,8 +12,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::ask::{SLOW, excuse};
 use crate::catalog::CATALOG_PATIENCE;
-use crate::text::listed;
-use crate::{Admin, Error, PARALLEL_REQUESTS, RETRY_PAUSE, Reports};
+use crate::patience::RETRY_PAUSE;
+use crate::words::listed;
+use crate::{Admin, Error, PARALLEL_REQUESTS, Reports};
 
 /// How far an upgrade is.
 #[derive(Clone, Debug, Serialize)]

@@ -18,8 +18,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::ask::{Question, SLOW, excuse};
 use crate::group::{Group, groups};
-use crate::text::{group_names, listed};
-use crate::{Admin, Error, RETRY_PAUSE, Survey};
+use crate::patience::RETRY_PAUSE;
+use crate::words::{group_names, listed};
+use crate::{Admin, Error, Survey};
 
 const PARALLEL_SHARDS: usize = 32;
 /// A follower learns of a commit a moment after the leader.

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use embedps_protocol::ShardId;
 use embedps_table::TableSpec;
-use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -21,27 +20,10 @@ use crate::delta::{Digest, Patched, Row, Rows};
 use crate::folder::Folder;
 use crate::manifest::{Listed, Manifest, check_sum};
 use crate::reader::{ColumnNames, Reader};
-use crate::subject::Snapshot;
+use crate::subject::{Increment, Sequence, Snapshot};
 
 /// A reader has a file open for each incremental snapshot, and each costs it a few nanoseconds a row.
 pub(crate) const MAX_INCREMENTS: usize = 64;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Sequence {
-    pub(crate) shard: u32,
-    pub(crate) is_counts: bool,
-}
-
-/// What the manifest of an incremental snapshot's part says more than a full one's.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Increment {
-    /// The folder beside this one that it builds on.
-    pub(crate) parent: String,
-    /// The [source](Manifest::source) of the snapshot there.
-    pub(crate) parent_source: String,
-    /// Both of each of this part's shards. One without files is as in the parent.
-    pub(crate) sequences: Vec<(Sequence, Digest)>,
-}
 
 /// The full snapshot comes first, and there may be no other.
 pub(crate) struct Chain(Vec<Link>);

@@ -20,7 +20,8 @@ use crate::leases::hold;
 use crate::manifest::sha256;
 use crate::notes::Notes;
 use crate::positions::ShardPositions;
-use crate::subject::{CatalogAtCut, Described, ShardRange};
+use crate::shard_range::ShardRange;
+use crate::subject::{CatalogAtCut, Described};
 
 /// All that the parts of one snapshot have in common. As text it is one line of JSON.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -11,11 +11,11 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use tokio::task::spawn_blocking;
 
-use crate::chain::Sequence;
 use crate::columns::{Columns, Schema, Widths, encode};
 use crate::delta::Digest;
 use crate::manifest::{COUNTS_ENDING, HIDDEN, Listed};
 use crate::publish::Publisher;
+use crate::subject::Sequence;
 
 /// A file ends once it has this many bytes of rows.
 const FILE_BYTES: usize = 64 << 20;

@@ -14,7 +14,8 @@ use crate::folder::Folder;
 use crate::load::Source;
 use crate::manifest::{Listed, Manifest};
 use crate::positions::{Dealer, ShardPositions};
-use crate::subject::{Described, ShardRange, Snapshot};
+use crate::shard_range::ShardRange;
+use crate::subject::{Described, Snapshot};
 
 pub(crate) struct Finished {
     pub(crate) folder: Folder,

@@ -14,14 +14,15 @@ use futures_util::future::try_join3;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
-use crate::chain::{Chain, Increment, Sequence};
+use crate::chain::Chain;
 use crate::cut::Ticket;
 use crate::delta::{Differ, Digest, Row, Rows};
 use crate::files::Drafts;
 use crate::finished::Finished;
 use crate::manifest::{COUNTS_ENDING, Listed};
 use crate::publish::Publisher;
-use crate::subject::ShardRange;
+use crate::shard_range::ShardRange;
+use crate::subject::{Increment, Sequence};
 
 /// A file ends once it has this many bytes. A reader of S3 keeps one of each snapshot in a temporary file.
 const FILE_BYTES: usize = 16 << 20;

@@ -37,6 +37,7 @@ mod restore;
 mod retry;
 mod scan;
 mod series;
+mod shard_range;
 mod snapshot;
 mod staging;
 mod store;

@@ -12,7 +12,7 @@ use embedps_protocol::{Batch, HashRange, ShardId, WriterState, check_writer_name
 use embedps_table::Table;
 use serde::{Deserialize, Serialize};
 
-use crate::subject::ShardRange;
+use crate::shard_range::ShardRange;
 
 /// By the names of table and writer, the next batch. One that is not listed is 0, and `None` is unknown.
 type Positions = BTreeMap<String, BTreeMap<String, Option<u64>>>;

@@ -12,7 +12,6 @@ use embedps_table::{Cursor, Order, Table};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::HumanBytes;
 
-use crate::chain::Increment;
 use crate::claim::Claim;
 use crate::columns::Schema;
 use crate::cut::{Ticket, cut};
@@ -24,7 +23,8 @@ use crate::leases::{Progress, hold};
 use crate::manifest::{CLAIM_NAME, Listed, MANIFEST_PREFIX, Manifest};
 use crate::notes::Notes;
 use crate::publish::Publisher;
-use crate::subject::{ShardRange, Snapshot};
+use crate::shard_range::ShardRange;
+use crate::subject::{Increment, Snapshot};
 
 /// Of a table's name, in those of its files.
 const MAX_NAME_CHARS: usize = 64;

@@ -1,16 +1,14 @@
 //! What a manifest describes: the table of an export, or the tables, writers and metadata of a snapshot.
 
-use std::sync::Arc;
-
-use embedps_admin::Owner;
-use embedps_protocol::{CutOrigin, HashRange, Level, ShardId, WorkerMap};
+use embedps_protocol::{CutOrigin, Level};
 use embedps_table::{Rate, Table, TableId, TableSpec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::chain::Increment;
+use crate::delta::Digest;
 use crate::notes::Notes;
 use crate::positions::ShardPositions;
+use crate::shard_range::ShardRange;
 
 /// What the files of a manifest are of.
 pub(crate) trait Subject: Clone + PartialEq + Serialize + DeserializeOwned {
@@ -121,32 +119,6 @@ pub(crate) struct CatalogAtCut {
     pub(crate) origins: Vec<TableId>,
 }
 
-/// The routing hashes whose rows were read from one shard.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct ShardRange {
-    pub(crate) shard: u32,
-    first: u64,
-    last: u64,
-}
-
-impl ShardRange {
-    pub(crate) fn new(shard: ShardId, HashRange { first, last }: HashRange) -> Self {
-        Self { shard: shard.0, first, last }
-    }
-
-    pub(crate) fn owner(self, map: Arc<WorkerMap>) -> Owner {
-        Owner { map, shard: ShardId(self.shard), range: self.range() }
-    }
-
-    pub(crate) fn range(self) -> HashRange {
-        HashRange { first: self.first, last: self.last }
-    }
-
-    pub(crate) fn overlaps(self, range: HashRange) -> bool {
-        self.first <= range.last && range.first <= self.last
-    }
-}
-
 impl Subject for Snapshot {
     const FORMAT: u32 = 5;
     const NOUN: &str = "snapshot";
@@ -172,4 +144,21 @@ impl Subject for Snapshot {
     fn level(&self) -> Level {
         Level::of_specs(self.tables.iter().map(|table| &table.definition))
     }
+}
+
+/// What the manifest of an incremental snapshot's part says more than a full one's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Increment {
+    /// The folder beside this one that it builds on.
+    pub(crate) parent: String,
+    /// The [source](Manifest::source) of the snapshot there.
+    pub(crate) parent_source: String,
+    /// Both of each of this part's shards. One without files is as in the parent.
+    pub(crate) sequences: Vec<(Sequence, Digest)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Sequence {
+    pub(crate) shard: u32,
+    pub(crate) is_counts: bool,
 }

@@ -4,7 +4,7 @@
 //! up by name, or that is empty and cannot be trained. A copy that is given a learning rate is a copy no more. And it never takes
 //! the table of which its source is a copy. It replaces a whole table only if a follower has made that, or the user has given it up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use embedps_admin::{Admin, Owner};
 use embedps_client::Error::{NoSuchTable, Refused, TableRenamed};
 use embedps_client::{Client, Config, Keys};
 use embedps_protocol::copies::{FROZEN, drafted_name, is_frozen, is_made_by_follower};
-use embedps_protocol::{ClusterId, MAX_STALENESS, Prefix};
+use embedps_protocol::{ClusterId, HistoryId, MAX_STALENESS, Prefix, ShardId};
 use embedps_table::{Alteration, Aspects, Storage, Table, TableSpec, Wire, name_hash};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
@@ -21,7 +21,6 @@ use crate::budget::RoundBudget;
 use crate::error::Error;
 use crate::pool::Pool;
 use crate::record::{self, Note, Record};
-use crate::writer::LastLook;
 
 /// How long a follower waits for either cluster before it complains, and tries again.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(15);
@@ -341,4 +340,12 @@ fn is_internal(name: &str) -> bool {
 pub(crate) async fn connect(option: &str, config: &Config) -> Result<Client, Error> {
     let connected = Client::connect(config.clone(), PATIENCE).await;
     connected.map_err(|error| Error::Unfit(format!("{option}: {error}")))
+}
+
+/// At the destination's histories. One look serves all tables that were waiting when it began.
+#[derive(Default)]
+pub(crate) struct LastLook {
+    pub(crate) result: Option<(Instant, u64)>,
+    /// The map does not name a shard's history until `recover` has begun another. These are the ones that the shards first told.
+    pub(crate) first_histories: BTreeMap<ShardId, HistoryId>,
 }

@@ -2,7 +2,6 @@
 //!
 //! The exception is `recover`, after which a shard may have forgotten who holds the name, and refuses everybody.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -122,14 +121,6 @@ pub(crate) async fn save(
         failures.extend(ack.report().filter(|report| !report.is_saved()).cloned());
     }
     if failures.is_empty() { result } else { Err(embedps_client::Error::Push(failures).into()) }
-}
-
-/// At the destination's histories. One look serves all tables that were waiting when it began.
-#[derive(Default)]
-pub(crate) struct LastLook {
-    result: Option<(Instant, u64)>,
-    /// The map does not name a shard's history until `recover` has begun another. These are the ones that the shards first told.
-    first_histories: BTreeMap<ShardId, HistoryId>,
 }
 
 /// A shard that has been recovered serves before the map says so, while `recover` still runs. So this waits until every shard agrees with the map.

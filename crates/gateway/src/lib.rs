@@ -9,16 +9,12 @@ mod caller;
 mod clients;
 mod connections;
 mod deadline;
+mod limits;
 mod lookups;
 mod metrics;
+mod proto;
 mod requests;
 mod tls;
-
-#[allow(unreachable_pub)]
-mod proto {
-    tonic::include_proto!("embedps.v1");
-    pub(crate) const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
-}
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -41,6 +37,7 @@ pub use self::metrics::Metrics;
 use self::proto::embeddings_server::SERVICE_NAME;
 use self::requests::Requests;
 use self::tls::Tls;
+pub use limits::Limits;
 
 /// What to serve, and to whom.
 pub struct Options {
@@ -58,17 +55,6 @@ pub struct Options {
     pub connection_age: Duration,
     /// Of each call.
     pub limits: Limits,
-}
-
-/// What one call may ask.
-#[derive(Clone, Copy, Debug)]
-pub struct Limits {
-    /// Over all its tables.
-    pub ids: usize,
-    /// Of the rows in its response.
-    pub row_bytes: u32,
-    /// How long it waits for the cluster, unless its deadline comes sooner.
-    pub timeout: Duration,
 }
 
 /// Why the gateway cannot start.

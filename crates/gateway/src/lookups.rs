@@ -11,16 +11,12 @@ use tonic::{Request, Response, Status};
 
 use crate::byte_pool::{BytePool, LARGEST_AT_ONCE};
 use crate::deadline::Deadline;
+use crate::limits::{MAX_KEYS, max_message_bytes};
 use crate::proto::embeddings_server::{Embeddings, EmbeddingsServer};
 use crate::proto::{self, ListTablesRequest, ListTablesResponse, LookupRequest, LookupResponse};
 use crate::requests::Requests;
 use crate::{Limits, Metrics};
 
-pub(crate) const MAX_KEYS: usize = 1024;
-/// What one of a request's keys takes besides its IDs, with the longest name.
-const KEYS_HEAD_BYTES: usize = 280;
-/// With the tag that it has if it is not packed.
-const ID_BYTES: usize = 9;
 /// How long rows wait for the newer map of a node that sent them. After that they are asked for again.
 const MAP_PATIENCE: Duration = Duration::from_millis(30);
 
@@ -109,10 +105,6 @@ impl Lookups {
         EmbeddingsServer::new(Self { limits, requests, room, metrics })
             .max_decoding_message_size(max_message_bytes(limits))
     }
-}
-
-pub(crate) fn max_message_bytes(limits: Limits) -> usize {
-    limits.ids * ID_BYTES + MAX_KEYS * KEYS_HEAD_BYTES
 }
 
 fn terms_of<T>(request: &Request<T>) -> (&Client, Deadline) {

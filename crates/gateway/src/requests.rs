@@ -14,7 +14,7 @@ use tonic::Status;
 use crate::Limits;
 use crate::byte_pool::{BytePermit, BytePool, LARGEST_AT_ONCE};
 use crate::deadline::Deadline;
-use crate::lookups::{MAX_KEYS, max_message_bytes};
+use crate::limits::{MAX_KEYS, max_message_bytes};
 
 /// In gRPC, a flag and the message's length.
 const PREFIX_BYTES: usize = 5;

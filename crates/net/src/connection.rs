@@ -22,6 +22,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::credentials::Held;
 use crate::handshake::Greetings;
+use crate::life::PROBE_AFTER;
 use crate::read_ahead::ReadAhead;
 use crate::route::{Route, cork};
 use crate::secret::Secret;
@@ -41,9 +42,6 @@ const MAX_RETRANSMIT_MS: libc::c_int = 2000;
 const TCP_RTO_MAX_MS: libc::c_int = 44;
 /// With its headers this fits the least MTU of IPv6. So small notes get through a wrong MTU, however many TCP joins.
 const CONTROL_SEGMENT_BYTES: u32 = 1200;
-/// The kernel probes a connection on which nothing has arrived for this long, and ends it if that one packet is lost.
-/// So nodes send pulses sooner, which are retransmitted, and this only clears away connections to those that are gone.
-pub(crate) const PROBE_AFTER: Duration = Duration::from_secs(60);
 /// For each address of a host. The kernel tries again after a second; later tries come too rarely to wait for.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);

@@ -14,7 +14,6 @@ use embedps_protocol::{Access, Address, ClaimKeys, LevelOffer, Levels, Prefix, R
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::handshake::Versions;
 use crate::secret::Secret;
 use crate::sources::{Certificates, MIN_LINE_BYTES, lines};
 use crate::{Error, SettingError, Sources, Terms, tls};
@@ -347,6 +346,13 @@ impl fmt::Debug for Credentials {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Credentials(..)")
     }
+}
+
+/// What one side speaks.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Versions {
+    pub(crate) levels: LevelOffer,
+    pub(crate) of_workers: Levels,
 }
 
 #[cfg(test)]

@@ -9,8 +9,8 @@ use std::{env, fs};
 use rustix::process::geteuid;
 use tempfile::NamedTempFile;
 
-use crate::handshake::nonce;
-use crate::secret::hex;
+use crate::hex::hex;
+use crate::nonce::nonce;
 
 /// A service or a container may have no home, and under `sudo` it may be somebody else's.
 pub(crate) fn path() -> PathBuf {

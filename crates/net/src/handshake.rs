@@ -18,13 +18,14 @@ use embedps_protocol::peer::Lane;
 use embedps_protocol::{Access, Level, LevelOffer, Levels, Role, WIRE_VERSION};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, sink};
 
+use crate::credentials::Versions;
+use crate::nonce::{NONCE_BYTES, nonce};
 use crate::secret::Secret;
 use crate::{Error, Pass, Terms, tls};
 
 const MAGIC: [u8; 8] = *b"embedps\0";
 /// In place of the magic, from a node that takes only TLS.
 pub(crate) const USE_TLS: [u8; 8] = *b"embedps\x01";
-const NONCE_BYTES: usize = 32;
 /// What is read and dropped of a caller who has been turned away.
 const PARTING_BYTES: u64 = 4096;
 
@@ -49,13 +50,6 @@ const CLAIMS: [(Purpose, Role); 6] = [
 
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin {}
 impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
-
-/// What one side speaks.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Versions {
-    pub(crate) levels: LevelOffer,
-    pub(crate) of_workers: Levels,
-}
 
 impl Versions {
     /// The start of either side's first line.
@@ -237,12 +231,6 @@ async fn read<const N: usize>(stream: &mut impl Stream) -> Result<[u8; N], Error
 async fn write(stream: &mut impl Stream, bytes: &[u8]) -> Result<(), Error> {
     stream.write_all(bytes).await?;
     Ok(stream.flush().await?)
-}
-
-pub(crate) fn nonce() -> [u8; NONCE_BYTES] {
-    let mut nonce = [0; NONCE_BYTES];
-    getrandom::fill(&mut nonce).expect("the kernel provides random numbers");
-    nonce
 }
 
 #[cfg(test)]

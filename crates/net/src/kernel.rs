@@ -2,7 +2,6 @@
 
 use std::os::fd::RawFd;
 
-use crate::Writer;
 use crate::traffic::tcp_info;
 
 /// A connection has stalled if nothing is confirmed for so long, beyond a few round trips.
@@ -21,7 +20,7 @@ const MIN_RECEIVE_BYTES: usize = 128 << 10;
 
 /// What a connection has been given and has not delivered. It means nothing once its [`Writer`] is dropped.
 #[derive(Clone, Copy, Debug)]
-pub struct SendQueue(RawFd);
+pub struct SendQueue(pub(crate) RawFd);
 
 /// In all sockets of the process, with the kernel's own overhead.
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,13 +28,6 @@ pub struct SendQueue(RawFd);
 pub struct SocketMemory {
     pub send_bytes: u64,
     pub receive_bytes: u64,
-}
-
-impl Writer {
-    /// `None` unless it writes to a socket.
-    pub fn send_queue(&self) -> Option<SendQueue> {
-        self.meter.socket().map(SendQueue)
-    }
 }
 
 impl SendQueue {

@@ -12,16 +12,17 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::connection::PROBE_AFTER;
 use crate::{Error, Outbox};
+
+/// The kernel probes a connection on which nothing has arrived for this long, and ends it if that one packet is lost.
+/// So nodes send pulses sooner, which are retransmitted, and this only clears away connections to those that are gone.
+pub(crate) const PROBE_AFTER: Duration = Duration::from_secs(60);
 
 /// A connection is given up after so many looks in a row have found that nothing has arrived. Looks are counted, and not
 /// time, so that a process that was paused does not blame the others.
 pub const MAX_SILENT_LOOKS: u32 = 5;
 /// The time between two looks.
 pub const LOOK_PERIOD: Duration = Duration::from_secs(2);
-/// What a pulse takes in an outbox.
-pub const PULSE_BYTES: usize = size_of::<u32>();
 const PULSE_PERIOD: Duration = Duration::from_secs(3);
 
 /// Counts what arrives on a connection, and can be looked at during a read. Its clones share the count.

@@ -12,8 +12,11 @@ use embedps_protocol::spare::give_back;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::Scattered;
 use crate::chunk::Chunk;
-use crate::{PULSE_BYTES, Scattered};
+
+/// What a pulse takes in an outbox.
+pub const PULSE_BYTES: usize = size_of::<u32>();
 
 /// A handle to the queue; its clones share it. One [`Writer`](crate::Writer) at a time drains it.
 #[derive(Clone)]

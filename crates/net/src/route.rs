@@ -16,7 +16,7 @@ use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::handshake::nonce;
+use crate::nonce::nonce;
 use crate::{Error, is_own_user, tls};
 
 /// What a caller sends in place of the first byte of TLS.

@@ -11,6 +11,7 @@ use hmac::{Hmac, Mac};
 use sha2::Sha256;
 
 use crate::Terms;
+use crate::hex::hex;
 
 /// How the tokens begin. Neither these labels nor the handshake's are the start of another.
 const TOKENS: [(Role, &str); 2] = [(Role::Train, "embedps-train-"), (Role::Read, "embedps-read-")];
@@ -88,10 +89,6 @@ impl Secret {
         let mac = Hmac::new_from_slice(&self.0).expect("HMAC takes a key of any length");
         parts.iter().fold(mac, Mac::chain_update)
     }
-}
-
-pub(crate) fn hex(bytes: &[u8]) -> String {
-    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 impl fmt::Debug for Secret {

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use embedps_protocol::Prefix;
 use tokio::time::sleep;
 
-use crate::secret::hex;
+use crate::hex::hex;
 
 /// A timer stands still while the machine sleeps, and does not follow a clock that is set.
 const CLOCK_PERIOD: Duration = Duration::from_secs(10);

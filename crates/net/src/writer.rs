@@ -92,4 +92,9 @@ impl Writer {
         }
         Ok(written)
     }
+
+    /// `None` unless it writes to a socket.
+    pub fn send_queue(&self) -> Option<SendQueue> {
+        self.meter.socket().map(SendQueue)
+    }
 }

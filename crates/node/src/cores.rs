@@ -44,7 +44,7 @@ pub(crate) fn loads() -> (CpuLoad, CpuLoad) {
 impl Reading {
     fn take() -> Self {
         let quota = Cgroups::of_this_process().cpu_quota();
-        let quota = quota.map(|it| (it.cores, it.used.unwrap_or_else(crate::machine::used_cpu)));
+        let quota = quota.map(|it| (it.cores, it.used.unwrap_or_else(crate::cpu_clock::used_cpu)));
         Self { at: Instant::now(), ticks: read().unwrap_or_default(), quota }
     }
 

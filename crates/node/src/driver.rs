@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::admission::PullAdmission;
 use crate::borrowing::{Borrower, Use};
 use crate::busy_time::BusyTime;
+use crate::cpu_clock::thread_cpu;
 use crate::failpoints::Failpoints;
 use crate::huge_pulls::HugePulls;
 use crate::identity::OwnIdentity;
@@ -266,13 +267,13 @@ impl Driver {
         {
             tracing::info!("{from}, with {role}, asks to {wish}");
         }
-        let began = is_costly.then(machine::thread_cpu);
+        let began = is_costly.then(thread_cpu);
         if matches!(request.op, Op::Inspect | Op::InspectAncestry) {
             self.count_permitted_pulls(now);
         }
         self.node.handle_screened_request(now, (id, self.clients.team(id)), request, screened);
         if let Some(began) = began {
-            self.clients.charge_time(id, now, machine::thread_cpu().saturating_sub(began));
+            self.clients.charge_time(id, now, thread_cpu().saturating_sub(began));
         }
     }
 
@@ -369,7 +370,7 @@ fn respond(
     if !matches!(response.result, Ok(Answer::Map(_) | Answer::WorkerMap(_) | Answer::Report(_))) {
         return send(clients, response);
     }
-    let (now, began) = (now(), machine::thread_cpu());
+    let (now, began) = (now(), thread_cpu());
     if let Ok(Answer::Report(report)) = &mut response.result {
         complete(report, watch, store, now);
     } else if clients.has_had_its_time(id, now) {
@@ -377,7 +378,7 @@ fn respond(
         return clients.respond(id, Response::bare(response.id, Err(Decline::Busy)));
     }
     send(clients, response);
-    clients.charge_time(id, now, machine::thread_cpu().saturating_sub(began));
+    clients.charge_time(id, now, thread_cpu().saturating_sub(began));
 }
 
 /// Adds what the IO-free node cannot know.

@@ -19,7 +19,9 @@ mod busy_time;
 mod cgroups;
 mod clients;
 mod cores;
+mod cpu_clock;
 mod driver;
+mod error;
 mod express;
 mod failpoints;
 mod http;
@@ -33,6 +35,7 @@ mod machine;
 mod memory;
 mod outlets;
 mod peers;
+mod pool;
 mod quota;
 mod rows;
 mod seeds;
@@ -43,7 +46,6 @@ mod uploads;
 mod view;
 mod watch;
 
-use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -71,6 +73,7 @@ use crate::rows::Rows;
 use crate::seeds::Seeds;
 pub use crate::watch::EventRing;
 use crate::watch::Watch;
+pub use error::Error;
 
 /// How often a node that could not start on a full disk tries again.
 const ROOM_RETRY_PERIOD: Duration = Duration::from_secs(2);
@@ -120,25 +123,6 @@ pub fn default_memory_limit_bytes() -> u64 {
 /// For a node with this memory limit, among so many on its machine.
 pub fn default_threads(memory_bytes: u64, nodes: usize) -> usize {
     machine::usable_cores().div_ceil(nodes).min(MemoryBudget::new(memory_bytes).default_threads())
-}
-
-/// Why a node did not start, or could not go on.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs)]
-pub enum Error {
-    #[error("cannot listen on {address}: {source}")]
-    Listen { address: Address, source: io::Error },
-    #[error(
-        "a node needs a secret to listen on {0}, beyond loopback; set EMBEDPS_TOKEN to the same secret on all \
-         nodes and clients, or pass --insecure to admit anybody"
-    )]
-    Unprotected(Address),
-    #[error("{0}")]
-    Store(#[from] embedps_store::OpenError),
-    #[error("cannot {0}: {1}")]
-    System(&'static str, io::Error),
-    #[error("{0}")]
-    Fatal(String),
 }
 
 const PANIC_REPORT_PATIENCE: Duration = Duration::from_secs(5);

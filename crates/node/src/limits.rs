@@ -7,19 +7,15 @@
 //! The shares are only ceilings. When several are reached at once, the ledger in `replica/ledger.rs` says who gives way.
 
 use embedps_net::descriptor_limit;
-use embedps_protocol::codec::MAX_MESSAGE_BYTES;
 use embedps_replica::{Limits, LineLimits};
 
 use crate::machine::Disk;
-use crate::quota::{Overflow, Pool, Quota, Quotas};
 
 /// What a stranger's connection can hold at worst, under TLS.
 const STRANGER_BYTES: usize = 64 << 10;
 /// All the workers of a job may connect at once.
 const MAX_HANDSHAKES: usize = 4096;
 const MAX_HTTP_CONNECTIONS: usize = 256;
-/// A role gets one connection for this much of the node's memory. Their buffers take a fifth of it at worst.
-const MEMORY_BYTES_PER_CONNECTION: u64 = 512 << 10;
 /// What the store's index takes for an entry on the disk, in lists that have room to spare.
 const INDEXED_ENTRY_BYTES: u64 = 48;
 /// A thread keeps some megabytes of free blocks and may have a large request in hand, which must be a small part of the slack.
@@ -79,21 +75,6 @@ impl MemoryBudget {
         (self.handshakes() / 2).clamp(1, MAX_HTTP_CONNECTIONS)
     }
 
-    /// With the strangers' connections, these leave an eighth of the descriptors for files and nodes.
-    pub(crate) fn quotas(&self) -> Quotas {
-        let most = ((self.row_bytes + self.slack_bytes) / MEMORY_BYTES_PER_CONNECTION) as usize;
-        let connections = |divisor| most.min(descriptor_limit() / divisor);
-        let push_bytes = (embedps_protocol::max_push_bytes(self.row_bytes) as usize).min(MAX_MESSAGE_BYTES);
-        let answer_bytes = self.share(32, 512 << 20);
-        Quotas {
-            owner: Quota::new(usize::MAX, push_bytes, answer_bytes),
-            train: Quota::new(connections(2), push_bytes, answer_bytes),
-            read: Quota::new(connections(8), self.share(32, MAX_MESSAGE_BYTES), answer_bytes),
-            descriptors: Pool::new((descriptor_limit() / 2).min(u32::MAX as usize)),
-            overflow: Overflow::new(descriptor_limit() / 32),
-        }
-    }
-
     /// For each lane to each other node, which may have a lower bound of its own.
     pub(crate) fn lane_bytes(&self) -> usize {
         self.share(4, usize::MAX)
@@ -132,7 +113,7 @@ impl MemoryBudget {
         }
     }
 
-    fn share(&self, divisor: u64, at_most: usize) -> usize {
+    pub(crate) fn share(&self, divisor: u64, at_most: usize) -> usize {
         at_most.min((self.slack_bytes / divisor) as usize)
     }
 }

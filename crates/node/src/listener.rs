@@ -58,7 +58,7 @@ pub(crate) fn spawn(
     let acceptor = Arc::new(Acceptor {
         own,
         credentials,
-        quotas: budget.quotas(),
+        quotas: Quotas::new(budget),
         inbox,
         shards,
         exchange,

@@ -6,9 +6,9 @@ use std::{fs, io};
 
 use embedps_protocol::Counters;
 use embedps_replica::CpuTimes;
-use rustix::time::{ClockId, clock_gettime};
 
 use crate::cgroups::Cgroups;
+use crate::cpu_clock::used_cpu;
 
 /// The filesystem that holds a folder.
 #[derive(Clone, Copy)]
@@ -39,20 +39,6 @@ pub(crate) fn usable_cores() -> usize {
     let has_only_request =
         std::env::var_os("KUBERNETES_SERVICE_HOST").is_some() && groups.cpu_quota().is_none();
     groups.requested_cores().filter(|_| has_only_request).map_or(allowed, |cores| cores.min(allowed))
-}
-
-pub(crate) fn used_cpu() -> Duration {
-    cpu_time(ClockId::ProcessCPUTime)
-}
-
-/// By the thread that calls. Unlike the time on a clock, it does not grow while others have the core.
-pub(crate) fn thread_cpu() -> Duration {
-    cpu_time(ClockId::ThreadCPUTime)
-}
-
-fn cpu_time(clock: ClockId) -> Duration {
-    let cpu = clock_gettime(clock);
-    Duration::new(cpu.tv_sec as u64, cpu.tv_nsec as u32)
 }
 
 /// Of this process, and of the runtime that calls. Among several threads the driver's is none of the runtime's workers.

@@ -17,8 +17,8 @@ use embedps_store::ReadGate;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
+use crate::cpu_clock::thread_cpu;
 use crate::limits::MemoryBudget;
-use crate::machine::thread_cpu;
 use crate::unread::Unread;
 
 /// With less slack, one burst of freed buffers and half-used huge pages would fill it between two looks.

@@ -19,7 +19,7 @@ use embedps_replica::{ConnectionId, MeasuredPull};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::allowance::Allowance;
-use crate::quota::Pool;
+use crate::pool::Pool;
 
 /// While more than this waits for a client, none of its requests is read.
 const MAX_UNREAD_BYTES: usize = 16 << 20;

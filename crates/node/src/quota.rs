@@ -14,14 +14,19 @@ use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
 use embedps_net::strangers::complain;
-use embedps_net::{Error, Reader};
+use embedps_net::{Error, Reader, descriptor_limit};
 use embedps_protocol::codec::{self, DecodeError, MAX_MESSAGE_BYTES, MAX_READ_REQUEST_BYTES, head_bytes};
 use embedps_protocol::{MAX_TABLES, Request, Role, Team};
 use embedps_table::batch::Keeper;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
+use crate::limits::MemoryBudget;
 use crate::memory::{MemoryGate, Sender};
+use crate::pool::Pool;
 use crate::uploads::{UploadPermit, UploadPool, UploadSpeed};
+
+/// A role gets one connection for this much of the node's memory. Their buffers take a fifth of it at worst.
+const MEMORY_BYTES_PER_CONNECTION: u64 = 512 << 10;
 
 /// Decoded, a head can take many times its size. Only `recover`, with its map, and a restore need a longer one.
 const MAX_HEAD_BYTES: usize = 64 << 10;
@@ -75,13 +80,6 @@ pub(crate) struct Quota {
     answers: Pool,
 }
 
-/// Room, in bytes or descriptors. Its clones share it.
-#[derive(Clone)]
-pub(crate) struct Pool {
-    room: Arc<Semaphore>,
-    bound_bytes: usize,
-}
-
 /// One client's connection.
 pub(crate) struct ClientSlot {
     pub(crate) role: Role,
@@ -109,6 +107,21 @@ pub(crate) struct RawRequest {
 }
 
 impl Quotas {
+    /// With the strangers' connections, these leave an eighth of the descriptors for files and nodes.
+    pub(crate) fn new(budget: &MemoryBudget) -> Self {
+        let most = ((budget.row_bytes + budget.slack_bytes) / MEMORY_BYTES_PER_CONNECTION) as usize;
+        let connections = |divisor| most.min(descriptor_limit() / divisor);
+        let push_bytes = (embedps_protocol::max_push_bytes(budget.row_bytes) as usize).min(MAX_MESSAGE_BYTES);
+        let answer_bytes = budget.share(32, 512 << 20);
+        Self {
+            owner: Quota::new(usize::MAX, push_bytes, answer_bytes),
+            train: Quota::new(connections(2), push_bytes, answer_bytes),
+            read: Quota::new(connections(8), budget.share(32, MAX_MESSAGE_BYTES), answer_bytes),
+            descriptors: Pool::new((descriptor_limit() / 2).min(u32::MAX as usize)),
+            overflow: Overflow::new(descriptor_limit() / 32),
+        }
+    }
+
     /// `None` if the role or the team has too many connections.
     pub(crate) fn admit(&self, role: Role, team: Team) -> Option<ClientSlot> {
         let quota = match role {
@@ -161,29 +174,6 @@ impl Quota {
         let (held, free) =
             (Arc::strong_count(&count) - 1, self.connections.available_permits().min(free_descriptors));
         (team == Team::UNCONFINED || held < Team::share(held + free, 0)).then_some(count)
-    }
-}
-
-impl Pool {
-    pub(crate) fn new(bound_bytes: usize) -> Self {
-        Self { room: Arc::new(Semaphore::new(bound_bytes)), bound_bytes }
-    }
-
-    pub(crate) fn free_bytes(&self) -> usize {
-        self.room.available_permits()
-    }
-
-    pub(crate) fn try_take(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
-        self.room.clone().try_acquire_many_owned(self.price(bytes)).ok()
-    }
-
-    pub(crate) async fn take(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
-        self.room.clone().acquire_many_owned(self.price(bytes)).await.ok()
-    }
-
-    /// A message that is larger than the whole pool must have it to itself, or it could never be sent.
-    fn price(&self, bytes: usize) -> u32 {
-        bytes.min(self.bound_bytes) as u32
     }
 }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
-use crate::quota::Pool;
+use crate::pool::Pool;
 
 /// Looks are counted, and not time, so that a node that was paused does not blame the senders.
 const TRIAL_LOOKS: u32 = 8;

@@ -2,7 +2,8 @@
 
 use embedps_protocol::{Epoch, Team};
 
-use crate::ConnectionId;
+/// A client has one claim, and more only for the leaders that it has had within one window of pushes.
+pub(crate) const MAX_CLAIMS: usize = 64;
 
 /// What a queued request is charged besides its bytes, so that empty ones are bounded too.
 pub(crate) const REQUEST_COST_BYTES: usize = 256;
@@ -31,3 +32,7 @@ pub(crate) enum Route {
         process: u64,
     },
 }
+
+/// The driver's name for a client's connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ConnectionId(pub u64);

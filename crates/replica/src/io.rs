@@ -11,11 +11,8 @@ use embedps_table::{
 };
 
 use crate::ReadPermit;
+use crate::asker::ConnectionId;
 use crate::disk::{CheckpointOp, LogOp, MarkedLife, Ticket};
-
-/// The driver's name for a client's connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ConnectionId(pub u64);
 
 /// One thing for the driver to do. It may drop a response, a frame or a meeting, but nothing else.
 #[derive(Debug)]
@@ -182,4 +179,41 @@ impl From<Result<Bytes, Loss>> for RowResult {
     fn from(page: Result<Bytes, Loss>) -> Self {
         page.map_or_else(Self::CutLost, Self::Gathered)
     }
+}
+
+/// Each is the method of that name in [`Rows`].
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub enum SplitJob {
+    BeginOutflow {
+        portion: Portion,
+        max_backlog_bytes: usize,
+    },
+    /// Ends in [`RowResult::Delivery`].
+    FlowOut {
+        ticket: Ticket,
+        max_bytes: usize,
+        may_scan: bool,
+    },
+    EndOutflow,
+    ReserveFor(Portion),
+    Foresee {
+        portion: Portion,
+        max_bytes: usize,
+    },
+    /// Ends in [`RowResult::Applied`], as do the next two.
+    FlowIn {
+        ticket: Ticket,
+        index: u64,
+        payload: Bytes,
+    },
+    Narrow {
+        ticket: Ticket,
+        index: u64,
+        portion: Portion,
+    },
+    Purge {
+        ticket: Ticket,
+        max_bytes: usize,
+    },
 }

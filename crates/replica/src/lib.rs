@@ -24,6 +24,7 @@ mod link;
 mod machine;
 mod memory;
 mod node;
+mod nonce;
 mod push;
 mod read;
 mod reserve;
@@ -37,10 +38,11 @@ mod trust;
 mod view;
 mod worker;
 
+pub use asker::ConnectionId;
 pub use config::{Config, Limits};
 pub use context::check_levels;
 pub use embedps_protocol::disk;
-pub use io::{ConnectionId, Output, RowJob, RowResult};
+pub use io::{Output, RowJob, RowResult, SplitJob};
 pub use link::{CpuLoad, CpuTimes};
 pub use machine::lineage_in;
 pub use node::Node;
@@ -49,5 +51,4 @@ pub use read::{
     LineLimits, MeasuredPull, Notice, PermittedPull, Prospects, PullLine, Puller, QueueOutcome, ReadPermit,
     TURN_COST_BYTES, Undelivered,
 };
-pub use split::SplitJob;
 pub use worker::{BegunJob, RowWorker};

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use embedps_protocol::{Address, Level, Levels};
 use rustix::io::Errno;
 
-use crate::FORMAT_VERSION;
+use crate::version::FORMAT_VERSION;
 
 /// Why a data folder could not be opened.
 #[derive(Debug, thiserror::Error)]

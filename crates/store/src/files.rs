@@ -17,8 +17,8 @@ use rustix::fs::{Advice, CWD, OFlags, RenameFlags};
 use rustix::io::Errno;
 use rustix::rand::{GetRandomFlags, getrandom};
 
+use crate::FileError;
 use crate::error::Action;
-use crate::{FileError, ReadGate};
 
 /// No disk in use has larger sectors, so a torn write harms no block but its own.
 pub const BLOCK_BYTES: u64 = 4096;
@@ -399,4 +399,10 @@ impl<'a> Window<'a> {
         self.held = 0..0;
         Ok(start.map(|start| start - all.as_ptr().addr()).map(|at| all.slice(at..at + bytes as usize)))
     }
+}
+
+/// Knows whether the process has memory to spare.
+pub trait ReadGate: std::fmt::Debug + Send + Sync {
+    /// Returns when so much may be read.
+    fn await_room(&self, bytes: u64);
 }

@@ -15,7 +15,8 @@ use embedps_protocol::{Address, FolderLevels, Level, Levels};
 use crate::checksum::checksum;
 use crate::error::Action;
 use crate::files::{Disk, private_file, random};
-use crate::{FORMAT_VERSION, FileError, OLDEST_FORMAT_VERSION, OpenError};
+use crate::version::{FORMAT_VERSION, OLDEST_FORMAT_VERSION};
+use crate::{FileError, OpenError};
 
 const IDENTITY: &str = "identity";
 

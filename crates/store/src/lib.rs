@@ -27,6 +27,7 @@ mod spare;
 mod spool;
 #[cfg(test)]
 mod tests;
+mod version;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -34,7 +35,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::thread::{self, JoinHandle};
 
-use embedps_protocol::disk::{CheckpointOp, DiskEvent, DiskRoom, Found, LogOp, MarkedLife};
+use embedps_protocol::disk::{CheckpointOp, DiskRoom, Found, LogOp, MarkedLife};
 use embedps_protocol::{Address, Levels, ShardId};
 
 use crate::checkpoint::Checkpoints;
@@ -47,20 +48,8 @@ use crate::mark::Mark;
 use crate::outbox::Outbox;
 use crate::readers::{READERS, Readers};
 pub use crate::spool::serve_spools;
-
-/// The version of the files in a data folder. A folder of another version is refused, except for the old ones.
-const FORMAT_VERSION: u32 = 7;
-/// That of release 0.2.0, whose files are still read, as are all later ones.
-const OLDEST_FORMAT_VERSION: u32 = 5;
-
-/// What the store tells its owner, from its own threads.
-#[derive(Clone, Debug)]
-pub enum StoreEvent {
-    /// A request has been carried out.
-    Disk(DiskEvent),
-    /// The disk has failed. The store does nothing more, and the process should end with this message.
-    Failed(String),
-}
+pub use files::ReadGate;
+pub use outbox::StoreEvent;
 
 /// How the store lays out its files.
 #[derive(Clone, Debug)]
@@ -76,12 +65,6 @@ pub struct Options {
     pub buffer_bytes: Option<usize>,
     /// Is asked before entries are read back.
     pub read_gate: Option<Arc<dyn ReadGate>>,
-}
-
-/// Knows whether the process has memory to spare.
-pub trait ReadGate: std::fmt::Debug + Send + Sync {
-    /// Returns when so much may be read.
-    fn await_room(&self, bytes: u64);
 }
 
 impl Default for Options {

@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex};
 
 use embedps_protocol::disk::{DiskEvent, DiskRoom};
 
+use crate::FileError;
 use crate::mark::Mark;
-use crate::{FileError, StoreEvent};
 
 pub(crate) struct Outbox {
     events: Box<dyn Fn(StoreEvent) + Send + Sync>,
@@ -52,4 +52,13 @@ impl Outbox {
             (self.events)(StoreEvent::Failed(message));
         }
     }
+}
+
+/// What the store tells its owner, from its own threads.
+#[derive(Clone, Debug)]
+pub enum StoreEvent {
+    /// A request has been carried out.
+    Disk(DiskEvent),
+    /// The disk has failed. The store does nothing more, and the process should end with this message.
+    Failed(String),
 }

@@ -1,14 +1,14 @@
 //! From IDs to one request for each shard.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use embedps_protocol::{HashRange, Routing, ShardId, WorkerMap};
+use embedps_protocol::{Routing, ShardId, WorkerMap};
 use embedps_table::{Table, TableSet, TableSpec, batch};
 
+use super::pulled::Pulled;
 use super::{AHEAD_SHARDS, Layout, Rows, check_size, prefetch_end, row_bytes, section_bytes};
-use crate::{Error, Outage};
+use crate::Error;
 
 /// The rows wanted from one table. IDs may repeat.
 #[derive(Clone, Copy, Debug)]
@@ -30,32 +30,6 @@ pub struct PullPlan {
     pub(crate) is_probe: bool,
     /// Its timeout does not end it while it waits in the line of a node that serves its shard. It may also wait for its client's pushes.
     pub waits_in_line: bool,
-}
-
-/// The shards' answers to a pull. Each shard that was asked has rows or an outage.
-#[derive(Debug, Default)]
-pub struct Pulled {
-    /// Empty for a shard whose rows have [landed](crate::Core::begin_landing) in the caller's matrices.
-    pub(crate) rows: BTreeMap<ShardId, Bytes>,
-    /// Of the parts that splits have divided: the rows of the keys that have these hashes.
-    pub(crate) pieces: Vec<(HashRange, Bytes)>,
-    pub(crate) outages: Vec<Outage>,
-    /// See [`Rows::map_version`].
-    pub(crate) map_version: u64,
-}
-
-impl Pulled {
-    /// How many parts and pieces have ended.
-    pub(crate) fn len(&self) -> usize {
-        self.rows.len() + self.pieces.len() + self.outages.len()
-    }
-
-    /// One for each shard, in order.
-    pub(crate) fn take_outages(&mut self) -> Vec<Outage> {
-        self.outages.sort_by_key(|outage| outage.shard);
-        self.outages.dedup_by_key(|outage| outage.shard);
-        std::mem::take(&mut self.outages)
-    }
 }
 
 impl PullPlan {

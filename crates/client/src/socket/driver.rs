@@ -529,3 +529,27 @@ impl Driver {
         }
     }
 }
+
+impl State {
+    /// Ends all tasks and calls. The core is never run again.
+    pub(super) fn break_down(&mut self, error: Error) {
+        let error = self.panic.get_or_insert(error).clone();
+        self.tasks.drain(..).for_each(|task| task.abort());
+        let mut pushes = Vec::new();
+        for (call, waiter) in std::mem::take(&mut self.waiters) {
+            match waiter {
+                Waiter::Pull(sender, _) => drop(sender.send(Err(error.clone()))),
+                Waiter::Tables(sender) => drop(sender.send(Err(error.clone()))),
+                Waiter::Writers(sender) => drop(sender.send(Err(error.clone()))),
+                Waiter::Push(push) => {
+                    push.ack.finish(push.report());
+                    pushes.push((call, push));
+                }
+            }
+        }
+        // Last, since the panic may have come from there.
+        for (call, push) in pushes {
+            self.failures.keep(call, push.report(), &push.tables, push.makers, Some(push.ack.seen()));
+        }
+    }
+}

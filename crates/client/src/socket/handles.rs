@@ -1,18 +1,13 @@
 //! Calls that go on in the background.
 
-use std::collections::BTreeSet;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use embedps_protocol::{HashRange, Routing, ShardId};
-use tokio::sync::Notify;
-
 use super::driver::Driver;
-use super::failures::Seen;
 use super::matrices::Destinations;
-use crate::{Error, PullPlan, Pulled, PushPlan, PushReport, Rows, Skip};
+use crate::{Error, PullPlan, Pulled, Rows, Skip};
 
 /// A pull under way. It goes on until it is dropped, but follows a restore only while it is polled.
 pub struct Prefetch(Pin<Box<dyn Future<Output = Result<Rows, Error>> + Send + Sync>>);
@@ -48,113 +43,5 @@ impl Future for Prefetch {
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
         self.0.as_mut().poll(cx)
-    }
-}
-
-/// A push under way. It goes on even if this is dropped, and `flush` and `close` report a failure too.
-#[derive(Clone)]
-pub struct Ack(Arc<Progress>);
-
-struct Progress {
-    driver: Weak<Driver>,
-    routing: Routing,
-    saved: Mutex<Vec<(HashRange, Instant)>>,
-    end: OnceLock<(PushReport, Instant)>,
-    ended: Notify,
-    largest_gradient: f32,
-    seen: Seen,
-}
-
-impl Ack {
-    pub(super) fn new(driver: &Arc<Driver>, plan: &PushPlan) -> Self {
-        let (saved, end, ended, seen) = Default::default();
-        let (routing, largest_gradient) = (plan.routing.clone(), plan.largest);
-        Self(Arc::new(Progress {
-            driver: Arc::downgrade(driver),
-            routing,
-            saved,
-            end,
-            ended,
-            largest_gradient,
-            seen,
-        }))
-    }
-
-    /// As it was when the push was taken. The shards that were left out are named by this.
-    pub fn routing(&self) -> &Routing {
-        &self.0.routing
-    }
-
-    /// The largest magnitude among the gradients as they were given. A huge one can freeze a row.
-    pub fn largest_gradient(&self) -> f32 {
-        self.0.largest_gradient
-    }
-
-    /// Waits until every shard has given its last word, or the client is closed.
-    pub async fn wait(&self) -> &PushReport {
-        loop {
-            let ended = self.0.ended.notified();
-            match self.report() {
-                Some(report) => return report,
-                None => ended.await,
-            }
-        }
-    }
-
-    /// What [`Ack::wait`] returns, if it would not wait.
-    pub fn report(&self) -> Option<&PushReport> {
-        self.0.end.get().map(|(report, _)| report)
-    }
-
-    /// If it has ended, and was not saved everywhere. It names the shards that own its IDs now.
-    pub fn error(&self) -> Option<Error> {
-        let mut report = self.report().filter(|it| !it.is_saved())?.clone();
-        self.0.driver.upgrade().iter().for_each(|driver| report.reroute(&driver.map()));
-        Some(Error::Push(vec![report]))
-    }
-
-    /// When the last shard answered.
-    pub fn finished_at(&self) -> Option<Instant> {
-        self.0.end.get().map(|(_, at)| *at)
-    }
-
-    /// The hashes whose parts have been saved so far, and when the client learnt of it.
-    pub fn saved(&self) -> Vec<(HashRange, Instant)> {
-        self.0.saved.lock().expect("nothing panics under this lock").clone()
-    }
-
-    /// The program has looked at the outcome, so [`Client::check_pushes`](super::Client::check_pushes) need not tell it.
-    pub fn mark_seen(&self) {
-        self.0.seen.mark();
-    }
-
-    pub(super) fn seen(&self) -> Seen {
-        self.0.seen.clone()
-    }
-
-    pub(super) fn note_saved(&self, range: HashRange) {
-        self.0.saved.lock().expect("nothing panics under this lock").push((range, Instant::now()));
-    }
-
-    pub(super) fn finish(&self, report: PushReport) {
-        self.0.end.get_or_init(|| (report, Instant::now()));
-        self.0.ended.notify_waiters();
-    }
-}
-
-/// The shards that have lost pushes which they had acknowledged to a client. An operator has accepted that with
-/// `embedps recover`, and the client goes on. Clones share the list.
-#[derive(Clone, Default)]
-pub struct Losses(Arc<Mutex<BTreeSet<ShardId>>>);
-
-impl Losses {
-    /// Those since the last call.
-    pub fn take(&self) -> BTreeSet<ShardId> {
-        std::mem::take(&mut self.0.lock().expect("nothing panics under this lock"))
-    }
-
-    pub(super) fn add(&self, shard: ShardId) {
-        tracing::warn!(%shard, "the shard has lost pushes that it had acknowledged to this client");
-        self.0.lock().expect("nothing panics under this lock").insert(shard);
     }
 }

@@ -3,6 +3,7 @@
 //! Every `async` method may be dropped halfway, which is how a caller yields to Ctrl-C. A push that is dropped
 //! before it returns has sent nothing.
 
+mod ack;
 mod driver;
 mod edits;
 mod failures;
@@ -10,6 +11,7 @@ mod handles;
 mod home;
 mod introduction;
 mod link;
+mod losses;
 mod matrices;
 mod panics;
 mod probes;
@@ -31,11 +33,13 @@ use embedps_protocol::{Address, Batch, ClusterId, Decline, Refusal, WorkerMap, W
 use embedps_table::{Rate, Table, TableSpec};
 use tokio::time::Instant;
 
+pub use self::ack::Ack;
 use self::driver::{Driver, State, Waiter};
 pub use self::failures::Caller;
 use self::failures::Callers;
-pub use self::handles::{Ack, Losses, Prefetch};
+pub use self::handles::Prefetch;
 pub use self::home::Home;
+pub use self::losses::Losses;
 pub use self::matrices::RowMatrix;
 use self::panics::Unanswered;
 pub use self::panics::catch_panic;

@@ -10,7 +10,6 @@ use embedps_protocol::{Batch, ShardId};
 use embedps_table::TableId;
 
 use super::Ack;
-use super::driver::{State, Waiter};
 use super::failures::Callers;
 use crate::{Error, Outage, Outcome, PushPlan, PushReport};
 
@@ -43,7 +42,7 @@ impl Unanswered {
         Self { ack, makers, tables, shards, batch }
     }
 
-    fn report(&self) -> PushReport {
+    pub(super) fn report(&self) -> PushReport {
         let (saved, routing) = (self.ack.saved(), self.ack.routing());
         let outcome = |shard| match saved.iter().any(|(it, _)| Some(*it) == routing.ranges.of(shard)) {
             // Only the core knew where in the log.
@@ -52,29 +51,5 @@ impl Unanswered {
         };
         let shards = self.shards.iter().map(|shard| (*shard, outcome(*shard))).collect();
         PushReport { shards, halted: Vec::new(), batch: self.batch.clone(), routing: Some(routing.clone()) }
-    }
-}
-
-impl State {
-    /// Ends all tasks and calls. The core is never run again.
-    pub(super) fn break_down(&mut self, error: Error) {
-        let error = self.panic.get_or_insert(error).clone();
-        self.tasks.drain(..).for_each(|task| task.abort());
-        let mut pushes = Vec::new();
-        for (call, waiter) in std::mem::take(&mut self.waiters) {
-            match waiter {
-                Waiter::Pull(sender, _) => drop(sender.send(Err(error.clone()))),
-                Waiter::Tables(sender) => drop(sender.send(Err(error.clone()))),
-                Waiter::Writers(sender) => drop(sender.send(Err(error.clone()))),
-                Waiter::Push(push) => {
-                    push.ack.finish(push.report());
-                    pushes.push((call, push));
-                }
-            }
-        }
-        // Last, since the panic may have come from there.
-        for (call, push) in pushes {
-            self.failures.keep(call, push.report(), &push.tables, push.makers, Some(push.ack.seen()));
-        }
     }
 }

@@ -3,31 +3,17 @@
 //! That time is just after the cut. So a snapshot that is chosen for a moment holds no push that was made after it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
-use chrono::{DateTime, Local, NaiveDateTime, Utc};
+use chrono::{DateTime, Local, NaiveDateTime};
 
+use super::names::time_of;
 use super::retention::{is_overtaken, marked_by};
 use crate::finished::Finished;
 use crate::folder::{Folder, Listing};
 use crate::job::Job;
 use crate::manifest::{are_all_parts_in, is_manifest};
-
-const NAME_FORMAT: &str = "%Y-%m-%dT%H%M%S%.3fZ";
-
-/// For a snapshot that has just been cut. Its end keeps it apart from any folder that anybody else has made.
-pub(super) fn new_name() -> (String, SystemTime) {
-    let time = SystemTime::now();
-    let rounded_up = DateTime::<Utc>::from(time + Duration::from_millis(1)).format(NAME_FORMAT);
-    (format!("{rounded_up}-{:08x}", embedps_net::random() as u32), time)
-}
-
-pub(super) fn time_of(name: &str) -> Option<SystemTime> {
-    let (time, _) =
-        name.rsplit_once('-').filter(|(_, end)| end.len() == 8 && u32::from_str_radix(end, 16).is_ok())?;
-    Some(NaiveDateTime::parse_from_str(time, NAME_FORMAT).ok()?.and_utc().into())
-}
 
 /// As in RFC 3339, or in the name of a snapshot's folder. Without a zone it is this machine's time, and the seconds may be left out.
 pub fn parse_time(text: &str) -> Result<SystemTime> {
@@ -129,7 +115,7 @@ mod tests {
             assert_eq!(parse_time(text).unwrap(), time, "{text}");
         }
         assert!(parse_time("2030-01-31 14:05").is_ok() && parse_time("yesterday").is_err());
-        let (name, cut_at) = new_name();
+        let (name, cut_at) = crate::series::names::new_name();
         assert!(time_of(&name).unwrap() > cut_at);
     }
 }

@@ -1,6 +1,7 @@
 //! A series of snapshots in one folder, each in a subfolder that is named for the time just after its cut.
 
 mod choice;
+mod names;
 mod parts;
 mod retention;
 
@@ -17,7 +18,7 @@ use tokio::task::spawn_blocking;
 
 pub(crate) use self::choice::open_chosen;
 pub use self::choice::parse_time;
-use self::choice::{new_name, time_of};
+use self::names::{new_name, time_of};
 use self::parts::{Board, Plan};
 use self::retention::{Marks, delete_snapshot};
 use crate::cut::{Ticket, cut};

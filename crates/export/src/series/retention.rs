@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 
-use super::choice::time_of;
+use super::names::time_of;
 use crate::finished::Finished;
 use crate::folder::Folder;
 use crate::manifest::{are_all_parts_in, is_manifest, is_of_a_part};

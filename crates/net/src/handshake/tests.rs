@@ -181,7 +181,7 @@ async fn a_worker_of_level_1_is_admitted() {
     let token = Secret::new(&issued);
     assert_eq!(Secret::new("sesame").token(Role::Train, terms).unwrap(), issued);
     assert_eq!(
-        crate::secret::hex(&token.prove(&[b"a", b"", b"bc"])),
+        crate::hex::hex(&token.prove(&[b"a", b"", b"bc"])),
         "a43735a3f86d0fa4f4b08c2eac2eada07d123c97ff94fee36ef5de31569e6a9e"
     );
     let preamble = b"embedps\0\x09\0\0\0";

@@ -32,6 +32,7 @@ use crate::given_up::GivenUp;
 use crate::grants::Congestion;
 use crate::link::{Delays, Links};
 use crate::memory::Memory;
+use crate::nonce::nonce;
 use crate::read::Redirects;
 use crate::split::chores::CleanupBudget;
 use crate::transfer::Transfers;
@@ -158,9 +159,4 @@ impl Context {
         self.disk.handle_synced(&self.env, &mut self.out, ticket);
         self.links.handle_synced(self.env.now);
     }
-}
-
-/// A number that no other draw gives, in this run of the node or another. Never 0 or `u64::MAX`.
-pub(crate) fn nonce(rng: &mut impl Rng) -> u64 {
-    rng.random_range(1..u64::MAX)
 }

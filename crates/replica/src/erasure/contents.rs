@@ -9,7 +9,7 @@ use embedps_protocol::{
     ShardId, SplitStep, Tenancy,
 };
 
-use super::inquiries::Question;
+use super::question::Question;
 use crate::disk::{CheckpointHead, Meta, Origin, Trace};
 use crate::machine::State;
 use crate::trust::last_saved_update;

@@ -9,25 +9,12 @@ use embedps_protocol::{Position, ReplicaId, ShardId};
 use rand::Rng;
 
 use super::Contents;
-use crate::context::{Env, Outbox, nonce};
+use super::question::Question;
+use crate::context::{Env, Outbox};
+use crate::nonce::nonce;
 
 /// A question is repeated each election timeout, and all answers are forgotten after so many.
 const ROUNDS: u64 = 10;
-
-#[derive(Clone, Copy)]
-pub(super) struct Question {
-    pub(super) shard: ShardId,
-    pub(super) entry: Position,
-    /// Members that lack this one too halt.
-    pub(super) claim: Option<Position>,
-}
-
-impl Question {
-    /// It names no entry. In memory mode only a voter whose last checkpoint has succeeded answers it.
-    pub(super) fn of_life(shard: ShardId) -> Self {
-        Self { shard, entry: Position::default(), claim: None }
-    }
-}
 
 /// What the members have lately said. Better answers are greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -12,6 +12,7 @@
 mod asides;
 mod contents;
 mod inquiries;
+mod question;
 
 use embedps_protocol::ShardId;
 

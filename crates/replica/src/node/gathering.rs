@@ -11,13 +11,12 @@
 //! - What is urgent never uses the tree.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use embedps_protocol::peer::Note;
 use embedps_protocol::{Address, Claim, ClusterMap, Time};
 
 use super::spreading::TreeDownlink;
-use super::tree::{Place, has_tree, is_of_catalog};
+use super::tree::{Place, has_tree, is_of_catalog, period};
 use crate::context::{Context, Env};
 use crate::group::Sender;
 use crate::link::forwarding;
@@ -172,9 +171,4 @@ impl TreeUplink {
         let ancestors = &self.place.as_ref()?.1.as_ref()?.ancestors;
         ancestors.iter().find(|it| !self.suspects.contains(*it)).cloned()
     }
-}
-
-/// Of announcements.
-pub(super) fn period(env: &Env) -> Duration {
-    env.announce_period(env.map.as_ref().map_or(0, |map| map.nodes.len()))
 }

@@ -271,7 +271,7 @@ impl Node {
 
     fn set_aside(&mut self, shard: ShardId, left: LeftoverFiles) {
         let Context { env, out, disk, asides, rng, .. } = &mut self.cx;
-        let id = || AsideId(crate::context::nonce(rng));
+        let id = || AsideId(crate::nonce::nonce(rng));
         asides.keep((env, out, disk), (shard, left.record.is_some()), left.iter().cloned().collect(), id);
     }
 

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use embedps_protocol::peer::Note;
 use embedps_protocol::{Address, Time};
 
-use super::gathering::period;
+use super::tree::period;
 use crate::context::{Context, Env};
 use crate::group::Sender;
 

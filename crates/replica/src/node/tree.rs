@@ -3,6 +3,8 @@
 //! The tree follows from the map alone, so it takes no message to build, and has no cycle among nodes with the same map.
 //! The catalog's members are not in it: they have links to their leader anyway, and one of them is the root.
 
+use std::time::Duration;
+
 use embedps_protocol::{Address, ClusterMap, Level, NodeState};
 use embedps_table::name_hash;
 
@@ -43,6 +45,11 @@ impl Place {
 /// The first `fan_in` ranks are the root's children.
 fn ranks_above(rank: usize, fan_in: usize) -> impl Iterator<Item = usize> {
     std::iter::successors(Some(rank), move |rank| (rank / fan_in).checked_sub(1)).skip(1)
+}
+
+/// Of announcements.
+pub(super) fn period(env: &Env) -> Duration {
+    env.announce_period(env.map.as_ref().map_or(0, |map| map.nodes.len()))
 }
 
 #[cfg(test)]

@@ -11,15 +11,14 @@ use bytes::Bytes;
 use embedps_protocol::{Bequest, HashRange, Position, Response, ShardId, SplitStep, Tenancy, Time};
 use embedps_table::Delivery;
 
-use super::SplitJob;
 use super::run::Run;
 use super::step_sender::StepSender;
-use crate::RowJob;
 use crate::context::{Env, Outbox};
 use crate::disk::Ticket;
 use crate::link::Delays;
 use crate::transfer::Setbacks;
 use crate::view::View;
+use crate::{RowJob, SplitJob};
 
 /// A seal that has run out is given twice as long the next time, so often. A slow network needs that.
 const MAX_DOUBLINGS: u32 = 3;
@@ -38,7 +37,7 @@ pub(crate) struct Giving {
 struct Attempt {
     child: ShardId,
     range: HashRange,
-    courier: StepSender,
+    steps: StepSender,
     run: Option<Run>,
     seal: Option<SplitFence>,
     lifted_seals: u32,
@@ -110,7 +109,7 @@ impl Giving {
         }
         let attempt = self.attempt.as_mut()?;
         let step = attempt.advance(view, out, owes_pass);
-        attempt.courier.send(view, out, pending?);
+        attempt.steps.send(view, out, pending?);
         step.inspect(|_| self.proposed_index = view.log().last().index + 1)
     }
 
@@ -122,11 +121,11 @@ impl Giving {
         ticket: Ticket,
         delivery: Option<Delivery>,
     ) {
-        let Some(Attempt { run: Some(run), courier, .. }) = self.attempt.as_deref_mut() else { return };
+        let Some(Attempt { run: Some(run), steps, .. }) = self.attempt.as_deref_mut() else { return };
         match delivery {
             _ if !run.awaits(ticket) => {}
             Some(delivery) => {
-                run.handle_delivery(view.env, out, courier, delivery);
+                run.handle_delivery(view.env, out, steps, delivery);
                 if !run.is_overdue(view.env.now) {
                     self.setbacks.note_progress(view.env.now);
                 }
@@ -142,7 +141,7 @@ impl Giving {
     /// From the child's leader.
     pub(crate) fn handle_response(&mut self, view: &View, out: &mut Outbox, response: Response) {
         if let Some(attempt) = &mut self.attempt
-            && let Some((step, tenancy)) = attempt.courier.hear(view.env.now, response)
+            && let Some((step, tenancy)) = attempt.steps.hear(view.env.now, response)
         {
             attempt.hear(view, out, step, tenancy);
         }
@@ -151,13 +150,13 @@ impl Giving {
 
 impl Attempt {
     fn new(child: ShardId, range: HashRange) -> Self {
-        let (courier, run, seal, lifted_seals, next_try_at, is_child_settled) = Default::default();
-        Self { child, range, courier, run, seal, lifted_seals, next_try_at, is_child_settled }
+        let (steps, run, seal, lifted_seals, next_try_at, is_child_settled) = Default::default();
+        Self { child, range, steps, run, seal, lifted_seals, next_try_at, is_child_settled }
     }
 
     fn end_run(&mut self, out: &mut Outbox, shard: ShardId) {
         if self.run.take().is_some() {
-            self.courier.clear();
+            self.steps.clear();
             out.rows(shard, RowJob::Split(SplitJob::EndOutflow));
         }
     }
@@ -171,7 +170,7 @@ impl Attempt {
                 self.end_run(out, view.shard())
             }
             (Bequest::State { seal: None }, _) => run.end_roll_call(view.env, tenancy.is_some()),
-            (Bequest::State { .. }, Some(Tenancy::Filling { ready, .. })) if self.courier.len() == 0 => {
+            (Bequest::State { .. }, Some(Tenancy::Filling { ready, .. })) if self.steps.len() == 0 => {
                 self.seal
                     .iter_mut()
                     .for_each(|it| it.is_child_ready = it.has_sent_state && ready == Some(it.position));
@@ -226,7 +225,7 @@ impl Attempt {
         let (env, until) = (view.env, view.env.now + self.seal_time(view.env));
         let run = self.run.get_or_insert_with(|| {
             out.cover("split: a run begins");
-            Run::begin(view, out, &mut self.courier)
+            Run::begin(view, out, &mut self.steps)
         });
         // A restore has divided its rows by the ranges at its start.
         let may_seal = || {
@@ -236,7 +235,7 @@ impl Attempt {
         };
         if self.seal.is_none()
             && env.now >= self.next_try_at
-            && run.has_converged(env, &self.courier)
+            && run.has_converged(env, &self.steps)
             && may_seal()
         {
             out.cover("split: the parent seals");
@@ -248,12 +247,12 @@ impl Attempt {
                 is_child_ready: false,
             });
         }
-        run.advance(view, out, &mut self.courier, self.range, self.seal.as_ref().map(|it| it.position));
+        run.advance(view, out, &mut self.steps, self.range, self.seal.as_ref().map(|it| it.position));
         if let Some(seal) = &mut self.seal
             && run.has_sent_rows_of(seal.position.index)
             && !std::mem::replace(&mut seal.has_sent_state, true)
         {
-            run.send_state(view, out, &mut self.courier, Some(seal.position));
+            run.send_state(view, out, &mut self.steps, Some(seal.position));
         }
     }
 
@@ -266,12 +265,12 @@ impl Attempt {
             tracing::info!(shard = %view.shard(), "pushes have waited {:.0?} for the split", env.now - seal.since);
         }
         if let Some(seal) = ceded_at
-            && self.courier.len() == 0
+            && self.steps.len() == 0
             && env.now >= self.next_try_at
             && view.is_tenancy_known()
         {
             self.next_try_at = env.now + env.election_timeout();
-            self.courier.add(out, SplitStep::Open { seal }, Bytes::new());
+            self.steps.add(out, SplitStep::Open { seal }, Bytes::new());
         }
     }
 }

@@ -1,47 +1,10 @@
 //! What a split asks of a shard's rows.
 
-use bytes::Bytes;
-use embedps_table::{Portion, Rows};
+use embedps_table::Rows;
 
 use crate::RowResult;
 use crate::disk::Ticket;
-
-/// Each is the method of that name in [`Rows`].
-#[derive(Debug)]
-#[allow(missing_docs)]
-pub enum SplitJob {
-    BeginOutflow {
-        portion: Portion,
-        max_backlog_bytes: usize,
-    },
-    /// Ends in [`RowResult::Delivery`].
-    FlowOut {
-        ticket: Ticket,
-        max_bytes: usize,
-        may_scan: bool,
-    },
-    EndOutflow,
-    ReserveFor(Portion),
-    Foresee {
-        portion: Portion,
-        max_bytes: usize,
-    },
-    /// Ends in [`RowResult::Applied`], as do the next two.
-    FlowIn {
-        ticket: Ticket,
-        index: u64,
-        payload: Bytes,
-    },
-    Narrow {
-        ticket: Ticket,
-        index: u64,
-        portion: Portion,
-    },
-    Purge {
-        ticket: Ticket,
-        max_bytes: usize,
-    },
-}
+use crate::io::SplitJob;
 
 impl SplitJob {
     pub(crate) fn run(self, rows: &mut Rows) -> Option<(Ticket, RowResult)> {

@@ -17,5 +17,4 @@ mod run;
 mod step_sender;
 
 pub(crate) use self::giving::Giving;
-pub use self::jobs::SplitJob;
 pub(crate) use self::step_sender::parent_of_connection;

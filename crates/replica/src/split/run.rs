@@ -8,14 +8,13 @@ use bytes::Bytes;
 use embedps_protocol::{Bequest, HashRange, Position, Serial, SplitStep, Time};
 use embedps_table::{Delivery, TableSet};
 
-use super::SplitJob;
 use super::brake::{PushThrottle, max_backlog_bytes};
 use super::pace::SplitRate;
 use super::step_sender::{MAX_WINDOW, StepSender};
-use crate::RowJob;
 use crate::context::{Env, Outbox};
 use crate::disk::Ticket;
 use crate::view::View;
+use crate::{RowJob, SplitJob};
 
 pub(super) struct Run {
     next: Serial,
@@ -49,7 +48,7 @@ fn delivery_bytes(env: &Env) -> usize {
 }
 
 impl Run {
-    pub(super) fn begin(view: &View, out: &mut Outbox, courier: &mut StepSender) -> Self {
+    pub(super) fn begin(view: &View, out: &mut Outbox, steps: &mut StepSender) -> Self {
         let mut run = Self {
             next: Serial { run: (view.meta.term, out.ticket().0), number: 0 },
             tables: Arc::default(),
@@ -62,21 +61,21 @@ impl Run {
             is_flowing: false,
             brake: PushThrottle::default(),
         };
-        courier.clear();
-        run.send_tables(view, out, courier);
+        steps.clear();
+        run.send_tables(view, out, steps);
         run
     }
 
-    fn send(&mut self, out: &mut Outbox, courier: &mut StepSender, bequest: Bequest, payload: Bytes) {
-        courier.add(out, SplitStep::Inherit(self.next, bequest), payload);
+    fn send(&mut self, out: &mut Outbox, steps: &mut StepSender, bequest: Bequest, payload: Bytes) {
+        steps.add(out, SplitStep::Inherit(self.next, bequest), payload);
         self.next = self.next.next();
     }
 
-    fn send_tables(&mut self, view: &View, out: &mut Outbox, courier: &mut StepSender) {
+    fn send_tables(&mut self, view: &View, out: &mut Outbox, steps: &mut StepSender) {
         let state = view.machine.state();
         if !Arc::ptr_eq(&self.tables, &state.tables) {
             let changes = std::mem::replace(&mut self.tables, state.tables.clone()).changes_to(&state.tables);
-            self.send(out, courier, Bequest::Tables(state.tables_claim, changes), Bytes::new());
+            self.send(out, steps, Bequest::Tables(state.tables_claim, changes), Bytes::new());
         }
     }
 
@@ -84,10 +83,10 @@ impl Run {
         &mut self,
         view: &View,
         out: &mut Outbox,
-        courier: &mut StepSender,
+        steps: &mut StepSender,
         seal: Option<Position>,
     ) {
-        self.send(out, courier, Bequest::State { seal }, view.machine.state().encode_heritage(view.shard()));
+        self.send(out, steps, Bequest::State { seal }, view.machine.state().encode_heritage(view.shard()));
     }
 
     pub(super) fn end_roll_call(&mut self, env: &Env, has_passed: bool) {
@@ -104,10 +103,10 @@ impl Run {
     }
 
     /// Whether so little is left that a seal would be short.
-    pub(super) fn has_converged(&self, env: &Env, courier: &StepSender) -> bool {
+    pub(super) fn has_converged(&self, env: &Env, steps: &StepSender) -> bool {
         self.roll_call == RollCall::Passed
             && self.level_with.is_some()
-            && (courier.bytes() <= 4 * delivery_bytes(env) || self.brake.is_engaged())
+            && (steps.bytes() <= 4 * delivery_bytes(env) || self.brake.is_engaged())
     }
 
     /// Whether more time has gone by since the pass than it took. The child's checkpoints need less, so a voter is likely missing.
@@ -121,12 +120,12 @@ impl Run {
         &mut self,
         view: &View,
         out: &mut Outbox,
-        courier: &mut StepSender,
+        steps: &mut StepSender,
         range: HashRange,
         seal: Option<Position>,
     ) {
         let (env, applied) = (view.env, view.machine.applied());
-        if !self.is_flowing && courier.len() == 0 {
+        if !self.is_flowing && steps.len() == 0 {
             let max_backlog_bytes = max_backlog_bytes(env);
             out.rows(
                 view.shard(),
@@ -134,7 +133,7 @@ impl Run {
             );
             self.is_flowing = true;
         }
-        if !self.is_flowing || self.asked.is_some() || courier.len() >= courier.window() {
+        if !self.is_flowing || self.asked.is_some() || steps.len() >= steps.window() {
             return;
         }
         if self.pace.is_none()
@@ -142,7 +141,7 @@ impl Run {
             && matches!(self.roll_call, RollCall::Due(at) if at <= env.now)
         {
             self.roll_call = RollCall::UnderWay;
-            self.send_state(view, out, courier, None);
+            self.send_state(view, out, steps, None);
         }
         // Nothing overtakes that, so that its answer comes last.
         if self.roll_call == RollCall::UnderWay {
@@ -154,11 +153,11 @@ impl Run {
             (Some((sent, _)), Some(seal)) => applied == seal.index && sent < applied,
             // Changes wait in the rows, where a row counts once, and not in a line of small deliveries.
             (Some((sent, tick)), None) => {
-                may_scan || (sent < applied && tick < env.ticks && courier.len() <= 1)
+                may_scan || (sent < applied && tick < env.ticks && steps.len() <= 1)
             }
         };
         if is_due {
-            self.send_tables(view, out, courier);
+            self.send_tables(view, out, steps);
             let (ticket, max_bytes) = (self.asked.insert((out.ticket(), applied)).0, delivery_bytes(env));
             out.rows(view.shard(), RowJob::Split(SplitJob::FlowOut { ticket, max_bytes, may_scan }));
         }
@@ -172,7 +171,7 @@ impl Run {
         &mut self,
         env: &Env,
         out: &mut Outbox,
-        courier: &mut StepSender,
+        steps: &mut StepSender,
         delivery: Delivery,
     ) {
         let Delivery { payload, growth_bytes, scanned_bytes, is_scanning, backlog } = delivery;
@@ -185,7 +184,7 @@ impl Run {
         self.pace.take_if(|_| !is_scanning);
         self.pace.iter_mut().for_each(|pace| pace.charge(env, scanned_bytes));
         if !payload.is_empty() {
-            self.send(out, courier, Bequest::Rows { growth_bytes }, payload);
+            self.send(out, steps, Bequest::Rows { growth_bytes }, payload);
         }
     }
 }

@@ -18,12 +18,10 @@ use embedps_protocol::peer::Body;
 use embedps_protocol::{Claim, ClaimFate, Decline, Loss, SignedClaim, Tenancy, Verdict};
 
 use super::Trust;
+use crate::asker::MAX_CLAIMS;
 use crate::context::Outbox;
 use crate::stage::Stage;
 use crate::view::View;
-
-/// A client has one claim, and more only for the leaders that it has had within one window of pushes.
-pub(crate) const MAX_CLAIMS: usize = 64;
 
 /// Why a request is not served.
 pub(crate) struct Objection {

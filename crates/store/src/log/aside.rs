@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use super::chain::Search;
 use super::format::{Location, decode_directory};
-use super::index::Run;
+use super::run::Run;
 use super::{reader, shelf};
 use crate::checkpoint::{self, Reader, parse_shard};
 use crate::checksum::{decode_body, encode_body};

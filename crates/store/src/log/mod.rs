@@ -22,6 +22,7 @@ mod parking;
 mod queue;
 mod reader;
 mod restart;
+mod run;
 mod shelf;
 mod traces;
 mod writer;

@@ -12,7 +12,7 @@ use embedps_protocol::ShardId;
 use embedps_protocol::disk::Parked;
 
 use super::format::Location;
-use super::index::Run;
+use super::run::Run;
 use crate::checksum::checksum;
 
 #[derive(Default)]

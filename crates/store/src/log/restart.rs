@@ -11,9 +11,10 @@ use embedps_protocol::{Entry, ShardId};
 
 use super::chain::{Batch, Broken, Search};
 use super::format::{BatchId, Location, Place, decode_directory};
-use super::index::{Index, Run};
+use super::index::Index;
 use super::parking::fingerprint;
 use super::reader;
+use super::run::Run;
 use super::shelf::{self, LogFiles};
 use super::traces;
 use super::writer::Writer;

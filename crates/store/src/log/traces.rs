@@ -11,7 +11,7 @@ use embedps_protocol::{ClusterId, Entry, ShardId};
 
 use super::chain::{Batch, Search};
 use super::format::decode_directory;
-use super::index::Run;
+use super::run::Run;
 use super::shelf;
 use crate::files::{Buffer, Disk};
 

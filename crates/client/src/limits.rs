@@ -45,7 +45,7 @@ pub struct Limits {
     pub idle_credit_bytes: usize,
     /// For each shard: pushes sent and not yet answered.
     pub in_flight_bytes: usize,
-    /// A shard's window is full for a table's gradients once it holds so many pushes of them.
+    /// A shard's window is full for a table's gradients once it holds this many pushes of them.
     pub max_unacknowledged: usize,
     /// While a shard stays overloaded, its window keeps only the pushes that it can save within this time.
     pub push_target: Duration,

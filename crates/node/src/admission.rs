@@ -20,12 +20,13 @@ use crate::inbox::Inbox;
 use crate::outlets::Outlet;
 use crate::rows::Shards;
 
-/// Up to so many clients, each one's socket may have its share of the bound, and nobody waits in line.
+/// Up to this many clients, each socket may have its share of the bound on answers, and no pull waits in line.
 const FEW_CLIENTS: usize = 64;
-/// With less, a large answer would take many more system calls.
+/// The least that a socket may hold unsent. With less, a large answer would take many more system calls.
 const MIN_UNSENT_BYTES: usize = 128 << 10;
 const MAX_UNSENT_BYTES: usize = 2 << 20;
-/// So pulls get about as many bytes in a pass as pushes do.
+/// The line's window is given out over this many passes of the runtime, so that pulls get about as many bytes in a pass as pushes
+/// do.
 const PASSES_PER_WINDOW: usize = 16;
 
 pub(crate) struct PullAdmission {
@@ -119,7 +120,7 @@ impl PullAdmission {
         }
     }
 
-    /// Of the pulls that wait, and how many notices have been sent.
+    /// The bytes of the keys that wait, and how many notices have been sent.
     pub(crate) fn figures(&self) -> (usize, u64) {
         let state = self.state();
         (state.line.key_bytes(), state.notices)
@@ -147,7 +148,7 @@ impl PullAdmission {
 }
 
 impl State {
-    /// Says whether there were any.
+    /// Hands waiting pulls to their connections, up to `most_bytes` of answers. Returns whether it handed out any.
     fn give_turns(&mut self, most_bytes: usize, shards: &Shards) -> bool {
         let (now, Self { line, seats, notices }) = (now(), self);
         let hoarder = line.look(now, |id| seats.get(&id)?.undelivered(now));
@@ -169,7 +170,7 @@ impl State {
         }
         while let Some(Notice { connection, mut pulls, wait }) = line.next_notice(now) {
             let Some(seat) = seats.get(&connection) else { continue };
-            // A shard that has stopped serving keeps nobody waiting for its decline.
+            // Pulls for a shard that has stopped serving leave the line, so that they are declined at once.
             let hopeless = line.take_out(connection, |pull| shards.has_lapsed(now, pull));
             let ids = BTreeSet::from_iter(hopeless.iter().map(|it| it.0.id));
             pulls.retain(|id| !ids.contains(id));
@@ -189,7 +190,7 @@ impl PullConnection {
     }
 
     fn undelivered(&self, now: Time) -> Option<Undelivered> {
-        // In the order in which bytes move on, so that none is missed.
+        // The stages are read in the order in which bytes pass through them, so that no byte is missed.
         let promised_bytes = self.outlet.promised_bytes(now);
         let queued_bytes = self.outlet.outbox.queued_bytes();
         let (socket_bytes, is_stalled) = self.socket.map_or((0, false), SendQueue::look);

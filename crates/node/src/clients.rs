@@ -64,7 +64,7 @@ pub(crate) async fn serve(
     inbox.opened(id, open.outlet.clone());
     let turns = inbox.admission.open(id, open.outlet.clone(), writer.send_queue());
     let share = writer.send_queue().map(|socket| inbox.gate.unread.open(id, socket));
-    // In this order, the answers to the pulls of one read are written together, while they are in the cache.
+    // Polled in this order, so that the answers to the pulls of one read are written together, while they are in the CPU's cache.
     tokio::select! {
         biased;
         result = open.read_requests(&mut reader, share) => result,
@@ -99,7 +99,7 @@ impl ClientConnection<'_> {
                 }
                 Ok(())
             };
-            // The client's probes wait behind this request, so only pulses can tell it that the connection works.
+            // The client's probes wait behind this request, so only pulses can tell the client that the connection works.
             tokio::select! {
                 biased;
                 result = reading => result?,
@@ -109,11 +109,11 @@ impl ClientConnection<'_> {
         }
     }
 
-    /// Ends if the connection must, since it keeps others waiting.
+    /// Serves the pulls that have left the line of pulls. Returns when the line drops this client, for keeping others waiting.
     async fn serve_turns(&self, mut turns: UnboundedReceiver<Vec<Request>>) {
         while let Some(pulls) = turns.recv().await {
             if self.slot.role > Role::Read {
-                // The line has spaced them out already.
+                // The line of pulls has spaced these out already, so they need not wait for the intake.
                 self.serve(pulls, self.inbox.intake.free_permit());
                 continue;
             }
@@ -179,17 +179,18 @@ impl ClientConnection<'_> {
         }
     }
 
-    /// Reads one request. Returns what it counts for, if it is one that is [paced](crate::allowance).
+    /// Reads one request of a read token. If that kind of request is [rate-limited](crate::allowance), returns the time to charge
+    /// for it.
     async fn read_from_reader(&self, reader: &mut Reader) -> Result<Option<Duration>, Error> {
         let Some((arrival, mut permit)) = self.read_in_turns(reader).await? else { return Ok(None) };
         let mut request = arrival.clone().decode()?;
         let large_time = self.inbox.map().and_then(|map| large_time(&request.op, &map.tables));
-        // It is more work than its bytes showed.
+        // Scans, change feeds and huge pulls are more work than their size suggests.
         let is_large = large_time.is_some() || matches!(request.op, Op::Scan { .. } | Op::Changes { .. });
         if let Op::Pull { shard, .. } | Op::Scan { shard, .. } | Op::Changes { shard, .. } = request.op
             && (is_large || self.shards.is_resting(shard, now()))
         {
-            // It waits as it has come, since decoded it may be far larger.
+            // The request waits in its encoded form, since decoded it may be far larger.
             let room = permit.room.take();
             drop((request, permit));
             let price =
@@ -202,7 +203,7 @@ impl ClientConnection<'_> {
         Ok(time)
     }
 
-    /// Reads the next request. `None` if it had to give way.
+    /// Reads the next request. `None` if it arrived too slowly, and the client was told `Busy`.
     async fn read_in_turns(&self, reader: &mut Reader) -> Result<Option<(RawRequest, Permit)>, Error> {
         let price = reader.peek().await.map(|(length, start)| self.price(length, start))?;
         let reading = self.slot.read(reader, &self.inbox.gate);
@@ -240,7 +241,7 @@ impl ClientConnection<'_> {
         }
     }
 
-    /// If it is not, the client is told so.
+    /// Whether the connection's token allows the request. If not, the client is told so.
     fn is_allowed(&self, request: &mut Request) -> bool {
         let Break(result) = self.access.admit(&mut request.op, || self.inbox.map()) else { return true };
         if let Some(wish) = audit::describe(&request.op, None).filter(|_| result.is_ok()) {

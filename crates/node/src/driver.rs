@@ -33,20 +33,21 @@ use crate::view::View;
 use crate::watch::Watch;
 use crate::{Error, audit, machine};
 
-/// From each queue in one batch, so that none starves another.
+/// The most inputs that one batch takes from each queue, so that no queue starves another.
 const BATCH_INPUTS: usize = 256;
-/// Nor does it take more frames after so many notes. Each may be answered, and after a pause hundreds wait for every shard.
+/// A batch takes no more frames after this many notes. Each note may be answered, and after a pause hundreds wait for every shard.
 const BATCH_NOTES: usize = 1024;
 /// A batch takes no more bulk after this long, so that the node is polled on time.
 const BATCH_TIME: Duration = Duration::from_millis(1);
-/// A tick visits every replica. So those three bounds grow by as much again for each so many replicas. Otherwise ticks that take
-/// as long as their period would leave the inputs no time, and the node would fall ever further behind its peers and its disk.
+/// A tick visits every replica, so the three bounds above are multiplied as the node gains each such number of replicas. Otherwise
+/// ticks that take as long as their period would leave the inputs no time, and the node would fall ever further behind its peers
+/// and its disk.
 const REPLICAS_PER_BATCH: usize = 128;
 /// How often a stop that takes long says what it waits for.
 const STOP_NOTICE_PERIOD: Duration = Duration::from_secs(5);
 /// How long a node that has stopped waits for its sockets, and again for its disk.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
-/// The secrets may be replaced while the node runs.
+/// How often the driver looks for new keys, since the secrets may be replaced while the node runs.
 const KEYS_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Driver {
@@ -102,7 +103,7 @@ impl Driver {
             if self.node.is_stopped() {
                 return Ok(());
             }
-            // It has no deadline of its own, since giving up would lose what only this node's memory holds.
+            // A stop has no deadline of its own, since giving up would lose what only this node's memory holds.
             if let Some(at) = stop_notice_at.as_mut().filter(|at| now() >= **at) {
                 *at = now() + STOP_NOTICE_PERIOD;
                 tracing::warn!(

@@ -26,7 +26,7 @@ use crate::watch::DemandMeter;
 /// What a frame costs beyond its bytes on the wire, once it is decoded and queued.
 const OVERHEAD_BYTES: usize = 512;
 
-/// Handled before anything else.
+/// Inputs that the driver handles before all others.
 pub(crate) enum Urgent {
     Frame(Frame, QueuePermit),
     Store(StoreEvent),
@@ -35,7 +35,7 @@ pub(crate) enum Urgent {
     View(oneshot::Sender<View>),
 }
 
-/// In the order in which it happened on each connection.
+/// What happens on clients' connections, in order for each connection.
 pub(crate) enum FromClient {
     Opened(ConnectionId, Outlet),
     Requests(ConnectionId, Requests),
@@ -43,7 +43,7 @@ pub(crate) enum FromClient {
     Closed(ConnectionId),
 }
 
-/// Those that have come in under one permit.
+/// Requests that one connection has brought under one intake permit.
 pub(crate) struct Requests {
     pub(crate) requests: Vec<(Request, Option<Screened>)>,
     pub(crate) queued: Time,
@@ -56,7 +56,7 @@ pub(crate) type QueuePermit = OwnedSemaphorePermit;
 /// A frame, with the screening of each request that it relays.
 pub(crate) type Bulk = (Frame, Vec<Option<Screened>>, QueuePermit);
 
-/// The sending side. What is sent after the driver has ended is dropped.
+/// The sending side of the driver's queues. Anything sent after the driver has ended is dropped.
 #[derive(Clone)]
 pub(crate) struct Inbox {
     urgent: UnboundedSender<Urgent>,
@@ -78,10 +78,11 @@ pub(crate) struct Inbox {
     map: watch::Receiver<Option<Arc<ClusterMap>>>,
 }
 
-/// The driver's side.
+/// The receiving side of the driver's queues.
 pub(crate) struct Inputs {
     pub(crate) urgent: UnboundedReceiver<Urgent>,
-    /// Waking a thread costs more than a small push does, so these wake the driver only if it needs them.
+    /// Entries that the rows have applied. Waking a thread costs more than a small push, so these wake the driver only if it needs
+    /// them.
     pub(crate) applied: UnboundedReceiver<(ShardId, Ticket)>,
     pub(crate) bulk: UnboundedReceiver<Bulk>,
     pub(crate) clients: UnboundedReceiver<FromClient>,
@@ -89,7 +90,7 @@ pub(crate) struct Inputs {
 }
 
 impl Inputs {
-    /// Has pushes screened by this map from now on.
+    /// Publishes the map against which connections screen pushes.
     pub(crate) fn follow_map(&self, map: Option<&Arc<ClusterMap>>) {
         if self.map.borrow().as_ref().map(Arc::as_ptr) != map.map(Arc::as_ptr) {
             self.map.send_replace(map.cloned());
@@ -97,7 +98,7 @@ impl Inputs {
     }
 }
 
-/// Each queue of frames holds at most its share of the budget, or one that is larger.
+/// Each queue of frames holds at most its share of the budget, or a single frame that is larger.
 pub(crate) fn new(
     address: Address,
     budget: &MemoryBudget,
@@ -165,7 +166,8 @@ impl Inbox {
         let _ = self.clients.send(FromClient::Opened(id, responses));
     }
 
-    /// The caller's task reads the payloads of pushes, so that the driver need not.
+    /// Queues requests for the driver. Pushes are screened here, on the connection's task, so that the driver need not read their
+    /// payloads.
     pub(crate) fn requests(&self, id: ConnectionId, requests: Vec<Request>, permit: Permit) {
         let map = self.map();
         let screen = |request: Request| {
@@ -201,7 +203,7 @@ impl Inbox {
         view.await.ok()
     }
 
-    /// In all queues.
+    /// The bytes that wait in all queues together.
     pub(crate) fn queued_bytes(&self) -> usize {
         let rooms = [&self.urgent_room, &self.bulk_room];
         let taken = rooms.iter().map(|room| self.bound_bytes as usize - room.available_permits());

@@ -23,23 +23,23 @@ use tokio::sync::Semaphore;
 use crate::huge_pulls::HugePullPermit;
 use crate::uploads::UploadPermit;
 
-/// From this size on, requests come in one at a time for each thread. It is the keys of 8,192 rows.
+/// Requests of this size or more come in one at a time for each thread. It is the size of 8,192 keys.
 pub(crate) const LARGE_BYTES: usize = 64 << 10;
-/// For each thread: some hundred small pushes, or a few milliseconds.
+/// The small requests that each thread takes in at once: some hundred small pushes, or a few milliseconds of work.
 const PASS_BYTES: usize = 4 * LARGE_BYTES;
 /// A read token's request is small up to some 500 IDs. So a lookup does not wait for every reader's large pull.
 pub(crate) const READERS_SMALL_BYTES: usize = OVERHEAD_BYTES + USUAL_HEAD_BYTES + (4 << 10);
-/// The driver gets through so many of those in under a millisecond.
+/// How many small requests of read tokens come in at once. The driver handles that many in under a millisecond.
 const READERS_SMALL_REQUESTS: usize = 32;
 /// What a request costs beyond its bytes on the wire, once it is decoded and queued.
 const OVERHEAD_BYTES: usize = 256;
-/// A longer head holds lists, and each of its bytes may decode to [`HEAD_SWELLING`].
+/// A request's head is longer than this only if it holds lists, of which each byte may decode to [`HEAD_SWELLING`] bytes.
 const USUAL_HEAD_BYTES: usize = 256;
 const HEAD_SWELLING: usize = 64;
 const KEY_BYTES_PER_PRICE: usize = 8;
 
 pub(crate) struct Intake {
-    /// The small and the large.
+    /// The lane for small requests, and the lane for large ones.
     trainers: [Arc<Lane>; 2],
     readers: [Arc<Lane>; 2],
 }
@@ -55,21 +55,23 @@ struct Lane {
 pub(crate) struct Permit {
     lane: Arc<Lane>,
     bytes: usize,
-    /// That of a request which did not fit in its connection's buffer.
+    /// The request's share of the upload pool, if it did not fit in its connection's buffer.
     pub(crate) room: Option<UploadPermit>,
-    /// That of a read token's huge pull.
+    /// Held by a read token's huge pull.
     pub(crate) turn: Option<HugePullPermit>,
 }
 
-/// What the encoded request of this length and with this start counts for. So heads that swell are decoded one at a time.
+/// The permit bytes that an encoded request needs, given its length and its first bytes. A head that may decode to much more costs
+/// more, so that such heads are decoded one at a time.
 pub(crate) fn price(length: usize, start: &[u8]) -> usize {
     let swelling_bytes =
         codec::head_bytes(start).min(length).saturating_sub(USUAL_HEAD_BYTES) * HEAD_SWELLING;
     LARGE_BYTES.min(OVERHEAD_BYTES + length) + swelling_bytes
 }
 
-/// As [`price`], while pulls have a [line](crate::admission). Keys then cost no more than their reading, and the line must take them in
-/// far faster than it serves them, or they would wait in their sockets, untold, and ahead of everybody's pushes and probes.
+/// As [`price`], but cheaper for pulls, for use while they wait in a [line](crate::admission). The line must take pulls in far
+/// faster than it serves them. Otherwise they would wait in their sockets, without a notice, and ahead of everybody's pushes and
+/// probes.
 pub(crate) fn price_beside_line(length: usize, start: &[u8]) -> usize {
     let price = price(length, start);
     let is_plain_pull =
@@ -86,7 +88,7 @@ impl Intake {
         }
     }
 
-    /// For requests whose [`price`]s add up to this.
+    /// Waits for a permit for requests whose [`price`]s add up to `price`.
     pub(crate) async fn permit(&self, role: Role, price: usize) -> Permit {
         let (lane, bytes) = match role {
             Role::Read if price <= READERS_SMALL_BYTES => (&self.readers[0], READERS_SMALL_BYTES),
@@ -98,7 +100,7 @@ impl Intake {
         Permit { lane: lane.clone(), bytes, room: None, turn: None }
     }
 
-    /// For requests that have had one, and have since waited under another bound.
+    /// A permit without a wait, for requests that have passed the intake once and have since waited in the line of pulls.
     pub(crate) fn free_permit(&self) -> Permit {
         Permit { lane: self.trainers[1].clone(), bytes: 0, room: None, turn: None }
     }
@@ -113,7 +115,8 @@ impl Intake {
         let mut reading = pin!(reading);
         loop {
             let mut permit = Some(self.permit(role, price).await);
-            // It is polled once more when the reading has woken the task.
+            // The permit is given back while `reading` waits. The next poll, after its wake-up, ends this step so that a new permit
+            // is taken.
             let step = poll_fn(|cx| match permit.take() {
                 Some(permit) => reading.as_mut().poll(cx).map(|result| Some((result, permit))),
                 None => Poll::Ready(None),
@@ -124,7 +127,7 @@ impl Intake {
         }
     }
 
-    /// Of the permits that are held.
+    /// The bytes of all permits that are held.
     pub(crate) fn held_bytes(&self) -> usize {
         let held_bytes = |lane: &Arc<Lane>| {
             let spent_bytes = lane.spent_bytes.as_ref().map_or(0, |it| it.load(Relaxed));
@@ -144,12 +147,12 @@ impl Lane {
 impl Drop for Permit {
     fn drop(&mut self) {
         let Some(spent_bytes) = &self.lane.spent_bytes else { return self.lane.room.add_permits(self.bytes) };
-        // The other half holds any small request, so none waits for bytes that are kept back.
+        // At most half of the lane is kept back. The other half holds any small request, so no request waits for spent bytes.
         if spent_bytes.fetch_add(self.bytes, Relaxed) + self.bytes
             >= self.lane.bound_bytes.min(PASS_BYTES) / 2
         {
             let (lane, bytes) = (self.lane.clone(), spent_bytes.swap(0, Relaxed));
-            // There is none only as the process ends.
+            // The runtime is missing only while the process ends.
             let Ok(runtime) = Handle::try_current() else { return };
             runtime.spawn(async move {
                 tokio::task::yield_now().await;

@@ -21,24 +21,26 @@ use crate::cpu_clock::thread_cpu;
 use crate::limits::MemoryBudget;
 use crate::unread::Unread;
 
-/// With less slack, one burst of freed buffers and half-used huge pages would fill it between two looks.
+/// The least slack at which the allocator may keep free memory. With less, one burst of freed buffers and half-used huge pages
+/// would fill the slack between two measurements.
 const MIN_LAVISH_SLACK_BYTES: u64 = 512 << 20;
-/// Even at 4 GB a second, the process takes only an eighth of its slack between two looks.
+/// Sets the period of measurements: even at 4 GB a second, the process takes only an eighth of its slack in one period.
 const SLACK_BYTES_PER_MS: u64 = 32 << 20;
 const MAX_PERIOD_MS: u64 = 100;
-/// What finds no room is read after so long at the front of its line. What fills the process may be waiting for it.
-/// It must stay short: the kernel ends a peer's connection that stands still for 5 s, and its message then starts over.
+/// A message that finds no room is read anyway after this long at the front of the queue, since freeing memory may depend on it.
+/// This must stay short: the kernel ends a peer's connection that stalls for 5 s, and its message then starts over.
 const PATIENCE: Duration = Duration::from_secs(1);
 const SOCKETS_PERIOD: Duration = Duration::from_millis(500);
 const RETRY_PERIOD: Duration = Duration::from_millis(2);
-/// To give back free memory, the allocator walks all of it. That takes at most this part of the driver's time.
+/// A purge makes the allocator walk all free memory. The driver then pauses purges for this many times as long as that took.
 const PAUSES_PER_PURGE: u32 = 50;
 const MIN_PURGE_PAUSE: Duration = Duration::from_millis(25);
-/// The system's allocator keeps the free pages between its blocks. So a process that uses it
-/// gives them back when it has grown by so much, though it is far from its limit.
+/// The system's allocator keeps the free pages between its blocks. So a process that uses it purges them whenever it has grown by
+/// this much, even far from its limit.
 const UNPURGED_BYTES: u64 = 256 << 10;
 const FAR_PURGE_PAUSE: Duration = Duration::from_millis(500);
-/// However small its share is, each of a replica's queues takes something in. Under overload it grows by up to this much.
+/// Memory that is kept free for each replica. Each of its queues admits something however small its share is, so under overload a
+/// replica grows by up to this much.
 const BYTES_OWED_TO_REPLICA: u64 = 16 << 10;
 
 /// How much speed the allocator gives up to keep the process small.
@@ -52,8 +54,8 @@ pub enum Frugality {
     Compact,
 }
 
-/// For what a program does before it knows its limit. A few small blocks of many sizes would otherwise take several huge pages,
-/// which is a tenth of the smallest node.
+/// Runs `work` without huge pages, for what a program does before it knows its limit. A few small blocks of many sizes would
+/// otherwise take several huge pages, which is a tenth of the smallest node.
 pub fn without_huge_pages<T>(work: impl FnOnce() -> T) -> T {
     let had_them = rustix::thread::transparent_huge_pages_are_disabled() == Ok(false)
         && rustix::thread::disable_transparent_huge_pages(true).is_ok();
@@ -68,17 +70,17 @@ pub(crate) struct MemoryGauge {
     pub(crate) gate: Arc<MemoryGate>,
     period: Duration,
     due: Time,
-    /// From here on the allocator keeps nothing that is free.
+    /// Once the process holds this much, the allocator keeps no free memory.
     frugal_bytes: u64,
-    /// From here on pushes are refused. The rest is for those under way.
+    /// Once the process holds this much, pushes are refused. The rest of the limit is for pushes that are under way.
     pub(crate) full_bytes: u64,
-    /// While it holds so much more than the node counts, it takes no huge pages. `None` if it never takes any.
+    /// The process takes no huge pages while it holds this much more than the node counts. `None` if it never takes any.
     wasteful_bytes: Option<u64>,
     is_wasteful: bool,
     frugality: Frugality,
     set_frugal: fn(Frugality),
     purge_due: Time,
-    /// The least that it has held since the last purge.
+    /// The least that the process has held since the last purge.
     least_bytes: u64,
 }
 
@@ -109,8 +111,8 @@ impl MemoryGauge {
         }
     }
 
-    /// What the process may take until it is too near its limit for pushes, if it is time for another look.
-    /// The node knows of `counted_bytes`.
+    /// Measures the process, if that is due, and returns how much more it may take before pushes are refused. `counted_bytes` is
+    /// the part that the node accounts for.
     pub(crate) fn look(&mut self, now: Time, replicas: usize, counted_bytes: u64) -> Option<u64> {
         if now < self.due {
             return None;
@@ -153,15 +155,15 @@ impl MemoryGauge {
 pub(crate) struct MemoryGate {
     /// Kept open, since descriptors may run out.
     statm: Option<File>,
-    /// What the process may hold with a message.
+    /// A message is read only if the process stays within this much.
     socket_bytes: u64,
-    /// Likewise with entries. It is more, since others wait for those.
+    /// The same bound for reading entries from the disk. It is higher, since other replicas wait for entries.
     disk_bytes: u64,
-    /// What is smaller does not wait.
+    /// A read below this size never waits.
     large_bytes: u64,
-    /// Of the messages that are being read. The kernel counts only what has arrived.
+    /// The size of the messages that are being read. The kernel counts only the part that has arrived.
     coming_bytes: AtomicU64,
-    /// In the kernel's buffers at the last look, to be sent and to be read, and what the slack keeps for the former.
+    /// The unsent and the unread bytes in the kernel's socket buffers, at the last measurement.
     buffered_bytes: [AtomicU64; 2],
     kept_buffer_bytes: u64,
     /// See [`crate::borrowing`].
@@ -180,11 +182,11 @@ pub(crate) enum Sender {
 #[derive(Debug, Default)]
 struct GateQueue {
     front: Mutex<()>,
-    /// Held by the one message that is being read without room. Slow ones would add up.
+    /// Held by the one message that is being read without room. Without this lock, slow messages would add up beyond the limit.
     overdraft: Mutex<()>,
 }
 
-/// To be kept until the message has been read.
+/// Counts a message against the gate. Keep it until the message has been read.
 pub(crate) struct GatePermit<'a> {
     gate: &'a MemoryGate,
     bytes: u64,
@@ -223,7 +225,7 @@ impl MemoryGate {
         }
     }
 
-    /// Measures the sockets from now on. That takes too long for the driver.
+    /// Starts a thread that measures the sockets' buffers, which takes too long for the driver.
     pub(crate) fn watch_sockets(self: &Arc<Self>) -> std::io::Result<()> {
         let gate = self.clone();
         let watch = move || {
@@ -263,7 +265,7 @@ impl MemoryGate {
         self.held_bytes().is_none_or(|held_bytes| held_bytes + coming_bytes + bytes <= most_bytes)
     }
 
-    /// From now on, so much of what the process holds does not count.
+    /// Exempts `bytes` of what the process holds, which sibling nodes have lent to it.
     pub(crate) fn borrow(&self, bytes: u64) {
         self.borrowed_bytes.store(bytes, Relaxed);
     }

@@ -31,28 +31,28 @@ const MAX_UNREAD_SHORT_CHUNKS: usize = 512;
 const OVERHEAD_BYTES: usize = 256;
 /// An answer with rows is a head and a payload.
 const CHUNKS_OF_ROWS: usize = 2;
-/// An answer that takes longer to gather waits for its shard, and must not keep the pulls of other shards in line.
+/// An answer that takes longer than this to gather is waiting for its shard, and must not keep other shards' pulls in line.
 const PROMPT_PROMISE: Duration = Duration::from_millis(200);
-/// After so long it is no longer expected at all.
+/// After this long, the answer to an admitted pull is no longer expected.
 const PROMISE_LIFETIME: Duration = Duration::from_secs(5);
 
 /// The driver's list of the outlets.
 pub(crate) struct Clients {
     outlets: BTreeMap<ConnectionId, Outlet>,
-    /// Of all connections with a read token together, and of each.
+    /// The driver's time that read tokens may take, all together and on each connection.
     readers_time: Allowance,
     reader_times: BTreeMap<ConnectionId, Allowance>,
-    /// Those with responses that their writers have not been told of.
+    /// The connections with new responses whose writers have not been woken yet.
     answered: Vec<ConnectionId>,
 }
 
 /// What all outlets share.
 pub(crate) struct Answers {
-    /// How many of them each role has.
+    /// How many connections each role has.
     of_role: [AtomicU32; 3],
-    /// For answers that have not been written yet.
+    /// Bounds the answers that have not been written yet.
     room: Pool,
-    /// The part of it that read tokens cannot take.
+    /// The part of `room` that read tokens cannot take.
     kept_bytes: usize,
 }
 
@@ -69,7 +69,7 @@ pub(crate) struct OutletState {
     answers: Arc<Answers>,
     /// Its role's room for the answers to clients that keep up.
     reserve: Pool,
-    /// How many chunks have room, in the outbox or on their way there.
+    /// How many chunks hold an [`AnswerPermit`], in the outbox or on their way there.
     paid_chunks: Arc<AtomicUsize>,
     /// The pulls that the [line](crate::admission) has let in and that have no response yet, oldest first.
     promised: Mutex<VecDeque<Promise>>,
@@ -81,7 +81,7 @@ struct Promise {
     made: Time,
 }
 
-/// An answer's room, until the last of it is written, or dropped with its connection.
+/// An answer's share of the bound. It is held until the answer is written, or dropped with its connection.
 struct AnswerPermit {
     chunks: usize,
     paid_chunks: Arc<AtomicUsize>,
@@ -136,7 +136,7 @@ impl Outlet {
         }))
     }
 
-    /// Of the node, whatever their roles.
+    /// How many clients the node has, whatever their roles.
     pub(crate) fn all_clients(&self) -> u32 {
         self.answers.clients_from(Role::Read)
     }
@@ -157,7 +157,7 @@ impl Outlet {
         pulls.into_iter().map(|(pull, _)| pull)
     }
 
-    /// `None` if no answer is to come.
+    /// The bytes of the answers that are still being gathered for this client. `None` if there are none.
     pub(crate) fn promised_bytes(&self, now: Time) -> Option<usize> {
         let mut promised = self.promised();
         promised.retain(|it| now < it.made + PROMISE_LIFETIME);
@@ -178,7 +178,7 @@ impl Outlet {
         self.promised.lock().expect("a panic aborts the process")
     }
 
-    /// For a short response that does not come from the driver.
+    /// Sends a short response that does not come from the driver.
     pub(crate) fn say(&self, id: u64, result: Result<Answer, Decline>) {
         self.send(self.encode(Response::bare(id, result)), None);
         self.outbox.wake_writer();
@@ -189,7 +189,8 @@ impl Outlet {
         bytes <= MAX_UNREAD_BYTES && chunks <= self.paid_chunks.load(Relaxed) + MAX_UNREAD_SHORT_CHUNKS
     }
 
-    /// It may be held for long behind a stalled shard, so it comes only out of the half that read tokens may take too.
+    /// Reserves room for a pull's answer. A stalled shard may hold that for long, so it comes only from the half of the bound that
+    /// read tokens may take too.
     pub(crate) fn pay_for_rows(&self, bytes: usize) -> Option<ReservedAnswer> {
         let bytes = bytes + SHORT_BYTES + OVERHEAD_BYTES;
         let room = self.has_spare(bytes).then(|| self.answers.room.try_take(bytes))??;
@@ -219,7 +220,7 @@ impl Outlet {
         encode(Response { clients: self.answers.clients_from(self.role), ..response })
     }
 
-    /// A client asks again for what it does not get.
+    /// A response that does not fit is dropped, since the client asks again for what it does not get.
     fn send(&self, encoded: Encoded, room: Option<AnswerPermit>) {
         let _ = self.outbox.queue_encoded(encoded, room);
     }
@@ -235,7 +236,7 @@ impl Outlet {
 
     fn room_for(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
         let may_share = self.role > Role::Read || self.has_spare(bytes);
-        // A client that keeps up is served whatever those of other roles do, and those who are behind.
+        // A client that keeps up may use its role's reserve, so neither other roles nor slow readers can shut it out.
         let keeps_up = || self.paid_chunks.load(Relaxed) == 0;
         (may_share.then(|| self.answers.room.try_take(bytes)).flatten())
             .or_else(|| keeps_up().then(|| self.reserve.try_take(bytes)).flatten())
@@ -293,12 +294,12 @@ impl Clients {
         self.outlets.get(&id).map(|outlet| &outlet.access)
     }
 
-    /// Whether it must do without maps and reports for now. See [`crate::allowance`].
+    /// Whether the connection has used up its time for maps and reports. See [`crate::allowance`].
     pub(crate) fn has_had_its_time(&self, id: ConnectionId, now: Time) -> bool {
         self.reader_times.get(&id).is_some_and(|own| own.is_spent(now) || self.readers_time.is_spent(now))
     }
 
-    /// The driver has spent so long on a map or a report for it.
+    /// Charges the connection for the `time` that the driver has spent on a map or a report.
     pub(crate) fn charge_time(&mut self, id: ConnectionId, now: Time, time: Duration) {
         if let Some(own) = self.reader_times.get_mut(&id) {
             own.charge(now, time);
@@ -306,7 +307,7 @@ impl Clients {
         }
     }
 
-    /// It leaves with the client's other responses, at [`Self::wake_writers`].
+    /// Queues a response. It leaves with the client's other responses, at [`Self::wake_writers`].
     pub(crate) fn respond(&mut self, id: ConnectionId, response: Response) {
         if let Some(outlet) = self.outlets.get(&id) {
             outlet.respond(response);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Room, in bytes or descriptors. Its clones share it.
+/// A bound on bytes or descriptors. Clones share it.
 #[derive(Clone)]
 pub(crate) struct Pool {
     room: Arc<Semaphore>,

@@ -30,18 +30,18 @@ const MEMORY_BYTES_PER_CONNECTION: u64 = 512 << 10;
 
 /// Decoded, a head can take many times its size. Only `recover`, with its map, and a restore need a longer one.
 const MAX_HEAD_BYTES: usize = 64 << 10;
-/// A restore names and defines all its tables at once. Those swell far less.
+/// A restore names and defines all its tables in one head. Table definitions grow far less when they are decoded.
 const MAX_RESTORE_HEAD_BYTES: usize = MAX_TABLES * 384;
-/// A request of this size needs no room, so probes and small pulls never wait behind large pushes.
+/// A request up to this size bypasses the upload pool, so probes and small pulls never wait behind large pushes.
 pub(crate) const SMALL_BYTES: usize = 16 << 10;
-/// A request names its ID within so many bytes.
+/// A request's ID lies within this many bytes of its start.
 const ID_BYTES: usize = 64;
 
 pub(crate) struct Quotas {
     pub(crate) owner: Arc<Quota>,
     pub(crate) train: Arc<Quota>,
     pub(crate) read: Arc<Quota>,
-    /// For the connections of trainers and of those who hold the secret.
+    /// File descriptors, shared by trainers and by callers who hold the secret.
     pub(crate) descriptors: Pool,
     pub(crate) overflow: Overflow,
 }
@@ -49,7 +49,7 @@ pub(crate) struct Quotas {
 /// The places for callers who hold the secret and find no descriptor left.
 pub(crate) struct Overflow {
     places: usize,
-    /// The oldest first.
+    /// Signals that close the connections in these places, the oldest first.
     connections: Mutex<VecDeque<Weak<Notify>>>,
 }
 
@@ -80,7 +80,7 @@ pub(crate) struct Quota {
     answers: Pool,
 }
 
-/// One client's connection.
+/// One connection's place in its role's quota. Dropping it frees the place.
 pub(crate) struct ClientSlot {
     pub(crate) role: Role,
     quota: Arc<Quota>,
@@ -92,7 +92,7 @@ pub(crate) struct ClientSlot {
 }
 
 pub(crate) enum Read {
-    /// With the room to keep until the inbox has taken it.
+    /// The request, and its share of the upload pool, which must be kept until the inbox has taken the request.
     Arrived(RawRequest, Option<UploadPermit>),
     /// The request with this ID was [too slow](crate::uploads), and has been passed over.
     GaveWay(u64),
@@ -102,7 +102,7 @@ pub(crate) enum Read {
 #[derive(Clone)]
 pub(crate) struct RawRequest {
     pub(crate) bytes: Bytes,
-    /// Whether its payload was left out.
+    /// Whether the request exceeded the node's limit, so that its payload was not kept.
     is_too_large: bool,
 }
 
@@ -187,12 +187,12 @@ impl ClientSlot {
         self.quota.answers.clone()
     }
 
-    /// Ends a connection that announces what no client would send.
+    /// Fails for a length that no real client would announce, which ends the connection.
     pub(crate) fn check_length(&self, length: usize) -> Result<(), Error> {
         at_most(length, if self.role == Role::Read { MAX_READ_REQUEST_BYTES } else { MAX_MESSAGE_BYTES })
     }
 
-    /// The next request. It may take any time to arrive, but one that stands still ends its connection.
+    /// Reads the next request. It may take any time to arrive, but an upload that stalls ends its connection.
     pub(crate) async fn read(&self, reader: &mut Reader, gate: &MemoryGate) -> Result<Read, Error> {
         let (length, is_owner) = (reader.announced_bytes().await?, self.role == Role::Owner);
         let (max_bytes, arrivals) = (self.quota.max_request_bytes, reader.arrivals());
@@ -204,10 +204,10 @@ impl ClientSlot {
         }
         let max_head_bytes = if is_owner { codec::MAX_HEAD_BYTES } else { MAX_HEAD_BYTES };
         let held_bytes = if is_too_large && self.role == Role::Read { 0 } else { length.min(max_bytes) };
-        // One that is too large is refused for good, so it has no second try.
+        // An oversized request is refused for good and has no second try, so it must not be made to give way.
         let (requests, is_lasting) = (&self.quota.requests, is_too_large || self.speed.is_slow_with(length));
         let mut room = if held_bytes == 0 { None } else { Some(requests.take(held_bytes, is_lasting).await) };
-        // Only within its role's room, or announcements alone could hold everybody up.
+        // The memory gate comes after the role's pool. Otherwise clients could hold everybody up just by announcing large requests.
         let _coming = gate.let_in(Sender::Client, held_bytes).await;
         let read = async {
             if !is_too_large {

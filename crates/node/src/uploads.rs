@@ -14,23 +14,24 @@ use tokio::time::timeout;
 
 use crate::pool::Pool;
 
-/// Looks are counted, and not time, so that a node that was paused does not blame the senders.
+/// For how many checks an upload may be slow. Checks are counted, and not time, so that a node that was paused does not blame the
+/// senders.
 const TRIAL_LOOKS: u32 = 8;
 const LOOK_PERIOD: Duration = Duration::from_millis(250);
 
 pub(crate) struct UploadPool {
     all: Pool,
-    /// The part of `all` that may be held for any time. Whoever waits for both takes this first.
+    /// The part of `all` that an upload may hold for any time. An upload that needs both takes this first.
     lasting: Pool,
-    /// The large requests wait here, so that a smaller one has only one of them ahead of it.
+    /// Large requests queue here first, so that a smaller request has at most one of them ahead of it.
     door: Pool,
     large_bytes: usize,
 }
 
-/// What is known of one connection: from which size on its requests are likely to be slow.
+/// The size from which one connection's requests are likely to arrive slowly.
 pub(crate) struct UploadSpeed(AtomicUsize);
 
-/// For one request.
+/// One request's share of the pool, given back when it is dropped.
 pub(crate) struct UploadPermit {
     bytes: usize,
     _all: Option<OwnedSemaphorePermit>,
@@ -50,7 +51,7 @@ impl UploadSpeed {
 }
 
 impl UploadPool {
-    /// Each half holds one of the largest requests.
+    /// Each half of the pool holds one request of the largest size.
     pub(crate) fn new(max_request_bytes: usize) -> Self {
         let (all, lasting) = (Pool::new(2 * max_request_bytes), Pool::new(max_request_bytes));
         Self { all, lasting, door: Pool::new(1), large_bytes: max_request_bytes / 16 }
@@ -62,7 +63,7 @@ impl UploadPool {
         UploadPermit { bytes, _all: self.all.take(bytes).await, lasting }
     }
 
-    /// Goes on `reading` in `room`. `None` if the request must give way.
+    /// Drives `reading` while it holds `room`. `None` if the upload is too slow, and must give way to others.
     pub(crate) async fn try_out<T>(
         &self,
         room: &mut UploadPermit,
@@ -78,7 +79,7 @@ impl UploadPool {
                 return Some(read);
             }
             looks = looks.saturating_add(1);
-            // Whoever waits for room has been given all that was free.
+            // An empty pool shows that other uploads wait, since a waiter is given every byte that is free.
             if looks >= TRIAL_LOOKS && room.lasting.is_none() && self.all.free_bytes() == 0 {
                 room.lasting = self.lasting.try_take(room.bytes);
                 if room.lasting.is_none() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
 use embedps_protocol::{Address, Levels};
 
-/// Who a node is.
+/// A node's identity and limits.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// How others reach it.
@@ -36,7 +36,7 @@ pub struct Limits {
     pub announce: Duration,
     /// In a larger cluster, announcements go through a tree. It must be the same on all nodes.
     pub max_flat_nodes: usize,
-    /// The children of a node in that tree, each of which costs it about six packets a second. Likewise.
+    /// How many children a node has in that tree. Each costs it about six packets a second. It too must be the same on all nodes.
     pub tree_fan_in: usize,
     /// How long a replica holds a pull that it cannot answer yet, before it declines.
     pub pull_wait: Duration,
@@ -92,12 +92,11 @@ pub struct Limits {
     /// A shard whose clients pull and push fewer rows than this is never hot, however idle the others are.
     pub hot_rows_per_s: u64,
 
-    /// How many work on the node's rows at once. A shard that has several to itself gets as many times the
-    /// [`Self::apply_bytes`].
+    /// The number of row threads. A shard that has several of them to itself gets that many times [`Self::apply_bytes`].
     pub threads: usize,
     /// The memory that rows, sessions and tables may take before the node's shards refuse new rows.
     pub row_bytes: u64,
-    /// How far beyond that the pushes that are under way may take it.
+    /// How far the pushes that are under way may take the rows beyond [`Self::row_bytes`].
     pub overdraft_bytes: u64,
     /// The most that a shard's pushes may add without asking, however much is free.
     pub share_bytes: u64,
@@ -111,7 +110,7 @@ pub struct Limits {
     pub pending_push_bytes: usize,
     /// For each shard: pushes that are in the log and not yet answered, besides those that only travel or wait for a disk.
     pub working_push_bytes: usize,
-    /// For each shard: the same with those, however fast and far its replicas are.
+    /// For each shard: all pushes that are in the log and not yet answered, however fast and far its replicas are.
     pub flight_bytes: usize,
     /// For each shard: rows that have been asked for and not yet read.
     pub pending_pull_bytes: usize,
@@ -130,7 +129,7 @@ pub struct Limits {
 
     /// The most log that the node keeps on disk. Checkpoints start well before, and pushes wait at it.
     pub log_bytes: u64,
-    /// Whether the log may pass that, up to twice the rows. It may unless the operator has set the limit.
+    /// Whether the log may exceed [`Self::log_bytes`], up to twice the rows. It may unless the operator has set the limit.
     pub log_grows_with_rows: bool,
     /// Each write to the log takes a multiple of this on the disk, however little it holds.
     pub log_block_bytes: u64,
@@ -191,7 +190,7 @@ impl Limits {
         2 * self.replication_bytes
     }
 
-    /// A parcel that takes longer speaks for another source.
+    /// If a parcel takes longer than this, the copier prefers another source.
     pub(crate) fn slow_parcel_time(&self) -> Duration {
         self.parcel_timeout / 2
     }

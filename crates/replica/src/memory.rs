@@ -1,6 +1,6 @@
 //! Counts the memory of rows before it is taken. A committed entry cannot be refused, and every replica takes it at once.
 //!
-//! So a leader logs a push only into [`MemoryPromise`] that the voters have given it. Each node hands out half of what is free
+//! So a leader logs a push only within a [`MemoryPromise`] that the voters have given it. Each node hands out half of what is free
 //! as equal **shares**, which need no asking, and against which every ID counts as a new row. A push beyond that is
 //! **weighed**: its IDs are looked up. If it needs more than the share even so, the leader says what it [`Want`]s,
 //! and each node promises that from the other half, or declines. Nobody waits for a promise to end, so there is no deadlock.
@@ -27,9 +27,10 @@ use embedps_table::Spools;
 use crate::Limits;
 use crate::ledger::Ledger;
 
-/// A leader tells the charges of so many ticks apart. Older ones count together.
+/// A leader keeps a separate charge for this many ticks. Older charges are merged.
 const MAX_CHARGE_TICKS: usize = 64;
-/// Wants wait for a restore to be dropped until so many ticks after it was given up. That takes a catalog that works.
+/// Requests for memory wait for a given-up restore to be dropped, but only for this many ticks, since dropping it needs a working
+/// catalog.
 const MAX_WAITED_TICKS: u32 = 200;
 
 /// The node's account.
@@ -37,9 +38,9 @@ const MAX_WAITED_TICKS: u32 = 200;
 pub(crate) struct Memory {
     /// Rows, tables and sessions, at the last tick.
     counted_bytes: u64,
-    /// The part of that which is only reserved.
+    /// The part of `counted_bytes` that is reserved, and not yet used.
     pub(crate) reserved_bytes: u64,
-    /// The most that has been handed to the rows since they were measured.
+    /// An upper bound on what the entries handed to the rows have added since the last measurement.
     unmeasured_bytes: u64,
     /// What rows may take beyond their limit, since other nodes of the machine leave it unused.
     pub(crate) borrowed_bytes: u64,
@@ -63,7 +64,7 @@ impl Memory {
         self.given_up.is_some()
     }
 
-    /// If each want waited anew, the pushes behind them would never have their turn.
+    /// All requests for memory share one deadline. If each had its own, the pushes queued behind them would starve.
     fn may_await_drop(&self) -> bool {
         self.given_up.is_none_or(|(_, ticks)| ticks < MAX_WAITED_TICKS)
     }
@@ -76,7 +77,7 @@ impl Memory {
         self.counted_bytes.saturating_sub(self.reserved_bytes)
     }
 
-    /// From here on the node is full.
+    /// The size of the rows at which the node is full.
     pub(crate) fn limit_bytes(&self, limits: &Limits) -> u64 {
         limits.row_bytes.saturating_add(self.borrowed_bytes)
     }
@@ -96,7 +97,7 @@ impl Memory {
         most_bytes.saturating_sub(self.counted_bytes).min(self.ledger.for_rows())
     }
 
-    /// Whether the rows may take so much more now, for something that can no longer be refused.
+    /// Whether the rows may grow by `bytes` now, for an entry or a piece that can no longer be refused.
     ///
     /// This is more generous than any promise, so that what was promised never waits for long. The count rounds up to huge
     /// pages and the process holds buffers too, so it is enough that one of the two has room.
@@ -120,7 +121,7 @@ pub(crate) struct Allotment {
     pool_bytes: u64,
     /// The most that dropping a restore would add to them.
     staged_bytes: u64,
-    /// Whether a want waits for that.
+    /// Whether a request for memory waits for the restore to be dropped.
     is_awaited: bool,
 }
 
@@ -138,7 +139,7 @@ impl Allotment {
         Self { share_bytes: self.share_bytes.min(bytes), ..self }
     }
 
-    /// A restore has taken so much of what would be free.
+    /// Notes that a restore's staged rows take `staged_bytes` of what would be free.
     pub(crate) fn beside_restore(self, staged_bytes: u64, memory: &Memory) -> Self {
         Self { staged_bytes: if memory.may_await_drop() { staged_bytes } else { 0 }, ..self }
     }
@@ -147,7 +148,7 @@ impl Allotment {
         self.is_awaited
     }
 
-    /// Takes off what was promised earlier, and is still to come.
+    /// Subtracts memory that was promised earlier, and has not been used yet.
     pub(crate) fn keep(&mut self, promised_bytes: u64) {
         self.pool_bytes = self.pool_bytes.saturating_sub(promised_bytes.saturating_sub(self.share_bytes));
     }
@@ -177,7 +178,8 @@ impl Promise {
         self.row_bytes.saturating_sub(row_bytes)
     }
 
-    /// The rows took `row_bytes` after the entry at `index`. Returns whether it has just answered a want.
+    /// Renews the promise, given that the rows took `row_bytes` after the entry at `index`. Returns whether that has answered the
+    /// leader's [`Want`].
     pub(crate) fn renew(&mut self, index: u64, row_bytes: u64, allotment: &mut Allotment) -> bool {
         (self.room.index, self.room.bytes) = (index, allotment.share_bytes);
         let Some(want) = self.want.filter(|want| self.room.answer.is_none() && want.after <= index) else {
@@ -223,12 +225,12 @@ impl Charges {
         }
     }
 
-    /// Whether so much more fits into a share, besides the entries that it has not counted.
+    /// Whether `bytes` fit into a voter's promise, together with the entries that the voter has not measured yet.
     pub(crate) fn fit(&self, room: MemoryPromise, bytes: u64) -> bool {
         self.after(room.index).saturating_add(bytes) <= room.bytes
     }
 
-    /// The sum for the entries that come after this one.
+    /// The sum of the charges for the entries after `index`.
     pub(crate) fn after(&self, index: u64) -> u64 {
         let later = self.0.iter().rev().take_while(|it| it.last_index > index);
         later.fold(0, |sum, it| sum.saturating_add(it.bytes))

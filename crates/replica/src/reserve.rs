@@ -21,10 +21,10 @@ struct Account {
     repayments: AtomicU64,
 }
 
-/// Is paid back when it is dropped, however its request or its replica ends.
+/// Bytes taken from the reserve. Dropping the loan pays them back, however its request or its replica ends.
 pub(crate) struct Loan(Option<(Arc<Account>, usize)>);
 
-/// Is withdrawn when it is dropped.
+/// Bytes set aside for a request that is still to come. Dropping the promise withdraws it.
 pub(crate) struct Promise(Loan);
 
 impl Reserve {
@@ -32,12 +32,12 @@ impl Reserve {
         Self { account: Arc::default(), promises: Arc::default(), bound_bytes }
     }
 
-    /// Calls no loan in.
+    /// Sets the bound for new loans. Existing loans stay.
     pub(crate) fn limit(&mut self, bound_bytes: usize) {
         self.bound_bytes = bound_bytes;
     }
 
-    /// While this grows, those who wait for a loan are in a line that moves.
+    /// How many loans have been paid back. While this grows, the queue for loans is moving.
     pub(crate) fn repayments(&self) -> u64 {
         self.account.repayments.load(Relaxed) + self.promises.repayments.load(Relaxed)
     }
@@ -65,7 +65,7 @@ impl Reserve {
         self.lend(&self.promises, bytes, self.account.lent_bytes.load(Relaxed)).map(Promise)
     }
 
-    /// Turns so much of a promise into a loan, unless requests that came earlier have taken the room.
+    /// Turns `bytes` of a promise into a loan, unless requests that came earlier have taken the room.
     pub(crate) fn redeem(&self, promise: &mut Promise, bytes: usize) -> Option<Loan> {
         let part = promise.0.split_off(bytes);
         if part.0.is_none() { Some(part) } else { self.lend(&self.account, bytes, 0) }
@@ -81,7 +81,7 @@ impl Reserve {
 }
 
 impl Loan {
-    /// Makes a loan of its own of up to so many of its bytes.
+    /// Moves up to `bytes` of this loan into a new one.
     fn split_off(&mut self, bytes: usize) -> Self {
         Self(self.0.as_mut().map(|(account, left_bytes)| {
             let bytes = bytes.min(*left_bytes);

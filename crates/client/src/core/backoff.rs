@@ -11,19 +11,21 @@ use embedps_protocol::Time;
 use super::budget::Retry;
 use super::context::Context;
 
-/// The longest pause, in [`crate::Limits::outage`].
+/// The longest pause, as a multiple of [`crate::Limits::outage`].
 const MAX_BACKOFF_OUTAGES: u32 = 4;
 
-/// For the requests to one leader.
+/// The pause after a decline, for the requests to one leader.
 #[derive(Default)]
 pub(super) struct Backoff {
     paused_until: Time,
-    /// Until then the next try waits for the budget. No longer, since a leader keeps rows alive only for a client that comes back.
+    /// Until this time the next try waits for the retry budget. It waits no longer, since a leader keeps rows from expiring only
+    /// for a client that comes back.
     owes_until: Time,
 }
 
 impl Backoff {
-    /// The request has waited `since` then, and had so many `failures` before. A single decline mostly names another leader, and pays for one try.
+    /// Starts a pause for a request that has waited from `since`, and had `failures` before. A first decline mostly names another
+    /// leader, so the try after it is free.
     pub(super) fn declined(&mut self, cx: &mut Context, failures: u32, since: Time) {
         self.paused_until = cx.backoff(failures, since);
         self.owes_until = if failures == 0 { cx.now } else { cx.now + cx.longest_pause() };
@@ -59,7 +61,7 @@ impl Context {
         self.jittered(alone.max(longest.min(self.now - since)))
     }
 
-    /// However many clients there are.
+    /// The longest pause after a decline, however many clients there are.
     pub(super) fn longest_pause(&self) -> Duration {
         self.limits.outage * MAX_BACKOFF_OUTAGES
     }

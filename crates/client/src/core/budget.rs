@@ -4,10 +4,10 @@
 //! because something is late or keeps failing, which under overload is everything, and would keep it so after the load has gone. So it
 //! is borrowed here, and must be earned back:
 //!
-//! - A copy of a pull that may yet be answered is a bet. First tries earn those back, so they stay a small share.
-//! - Probes, resends and new connections are repairs. Prompt answers earn those back, since they show that the way is
+//! - A copy of a pull that may yet be answered adds to the *hedge debt*. First tries repay that, so hedges stay a small share.
+//! - Probes, resends and new connections add to the *retry debt*. Prompt answers repay that, since they show that the way is
 //!   clear. A client that nobody answers in time soon has only a trickle, and then speeds up as TCP's slow start does.
-//! - A request that all have declined is a repair too. It [backs off](super::backoff), and tests the way with little. If that is served,
+//! - A request that all have declined adds to the retry debt too. It [backs off](super::backoff), and tests the way with little. If that is served,
 //!   however late, it earns as a prompt answer does.
 
 use std::time::Duration;
@@ -16,15 +16,16 @@ use embedps_protocol::Time;
 
 use crate::Limits;
 
-/// All amounts are in requests for rows. A question is much smaller, but may take a new connection.
+/// The price of a request without rows, where one with rows costs 1. It is much smaller, but may need a new connection.
 const QUESTION_PRICE: f64 = 0.25;
 const MAX_RETRY_DEBT: f64 = 16.0;
 const EARNED_BY_PROMPT_ANSWER: f64 = 2.0;
-/// Beyond the hedges, there is room to go round silent nodes with a whole pull, and with at least so many parts.
+/// Beyond its hedges, a client may resend a whole pull to avoid silent nodes, and at least this many parts.
 const MIN_ROOM_AROUND_SILENCE: f64 = 16.0;
 /// On a large cluster, hedges can be saved up for this share of a pull.
 const HEDGED_SHARE_OF_PULL: f64 = 0.125;
-/// The trickle: so many probes and as many resends in each [`Limits::resend`], and a map in each [`Limits::outage`].
+/// A client without budget may still send this many probes, and as many resends, in each [`Limits::resend`]. It may also ask for
+/// one map in each [`Limits::outage`].
 const TRICKLE: u32 = 3;
 
 /// Why something is to be sent again.
@@ -49,11 +50,11 @@ pub(super) struct RetryBudget {
     hedge_debt: f64,
     retry_debt: f64,
     widest_pull_parts: f64,
-    /// By how much the least room for bets is cut, from 0 to 1.
+    /// The fraction by which the minimum allowance of hedges is cut in a crowd, from 0 to 1.
     crowding: f64,
     has_refused_resend: bool,
     last_prompt_answer: Option<Time>,
-    /// When the trickle next allows each kind of repair. Each has its own, so that none starves another.
+    /// When the trickle next allows each kind of retry. Each kind has its own time, so that none starves another.
     next_trickle: [Time; 4],
 }
 
@@ -63,13 +64,14 @@ impl RetryBudget {
         self.widest_pull_parts = self.widest_pull_parts.max(parts as f64);
     }
 
-    /// The least room for bets is several copies of a narrow pull. If hundreds of clients spend that at once, they
-    /// multiply the load that has made their pulls late. So each gets only its `share` of it.
+    /// The minimum allowance of hedges covers several copies of a narrow pull. If hundreds of clients spend that at once, they
+    /// multiply the load that has made their pulls late. So each client gets only its `share` of it.
     pub(super) fn share_with_crowd(&mut self, share: f64) {
         self.crowding = 1.0 - share;
     }
 
-    /// A node has answered, or refused a connection, after so long. Says whether a resend has been waiting for that.
+    /// Notes that a node has answered, or refused a connection, and how long that `took`. Returns whether a resend was waiting for
+    /// the budget that this earns.
     pub(super) fn answered(&mut self, now: Time, took: Duration, limits: &Limits) -> bool {
         if took > limits.prompt {
             return false;
@@ -78,7 +80,7 @@ impl RetryBudget {
         self.repay_retries()
     }
 
-    /// Says whether a resend has been waiting for that.
+    /// Returns whether a resend was waiting for budget.
     pub(super) fn repay_retries(&mut self) -> bool {
         self.retry_debt = (self.retry_debt - EARNED_BY_PROMPT_ANSWER).max(0.0);
         std::mem::take(&mut self.has_refused_resend)
@@ -88,7 +90,7 @@ impl RetryBudget {
         self.last_prompt_answer >= Some(time)
     }
 
-    /// Says whether there was room for it.
+    /// Charges a retry to the budget if it fits, and returns whether it did.
     pub(super) fn borrow(&mut self, retry: Retry, limits: &Limits) -> bool {
         let share = 1.0 - self.crowding;
         let hedges =
@@ -112,7 +114,7 @@ impl RetryBudget {
         fits
     }
 
-    /// For a repair that there is no room for: says whether it is time for one all the same.
+    /// Whether a retry that the budget has refused may go all the same, as part of the trickle.
     pub(super) fn trickle(&mut self, now: Time, retry: Retry, limits: &Limits) -> bool {
         let (kind, period) = match retry {
             Retry::Hedge | Retry::AroundSilence => return false,
@@ -152,7 +154,7 @@ mod tests {
     }
 
     #[test]
-    fn repairs_crowd_out_hedges_and_only_prompt_answers_earn_them_back() {
+    fn retries_crowd_out_hedges_and_only_prompt_answers_earn_them_back() {
         let (mut budget, limits) = (RetryBudget::default(), Limits::default());
         assert_eq!((exhaust(&mut budget, Retry::Probe), exhaust(&mut budget, Retry::Hedge)), (64, 0));
         budget.pull_began(100, &limits);

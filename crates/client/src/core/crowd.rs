@@ -10,11 +10,12 @@ use embedps_protocol::Time;
 
 use crate::Limits;
 
-/// However many clients a node says that it has.
+/// Caps the period between probes, however many clients a node reports.
 const MAX_PERIOD: Duration = Duration::from_secs(8);
-/// While a job starts, some nodes have met few of its workers. So the highest number counts, for this long.
+/// The highest number of clients that any node reports counts for this long, since at the start of a job some nodes have met few of
+/// its workers.
 const MEMORY: Duration = Duration::from_secs(30);
-/// A step costs a slow node about so many times what it allows for a probe.
+/// A step costs a slow node about this many times the time that it allows for a probe.
 const PERIODS_PER_TURN: u32 = 5;
 /// A saturated slow node takes about a twentieth of a period to answer anything, and twice that for a probe behind it.
 const IDLE_PATIENCES_PER_PERIOD: u32 = 10;
@@ -37,7 +38,7 @@ impl Crowd {
         (limits.probe_spacing * self.clients.saturating_sub(1)).min(MAX_PERIOD)
     }
 
-    /// Whether a client must ration what a few do freely.
+    /// Whether there are so many clients that each must ration its probes and hedges.
     pub(super) fn is_large(&self, limits: &Limits) -> bool {
         self.period(limits) > limits.max_backoff
     }
@@ -47,7 +48,8 @@ impl Crowd {
         self.period(limits) * PERIODS_PER_TURN
     }
 
-    /// How long a push is left alone. A crowd's turns differ widely, and a question for each push would make them longer still.
+    /// How long a push is left alone before the client probes for it. A crowd's turns differ widely, and a probe for each push
+    /// would make them longer still.
     pub(super) fn longest_turn(&self, limits: &Limits) -> Duration {
         self.turn(limits) * if self.is_large(limits) { 2 } else { 1 }
     }
@@ -57,7 +59,7 @@ impl Crowd {
         if self.is_large(limits) { self.turn(limits) / 2 } else { limits.push_late }
     }
 
-    /// What is left to each client of an allowance that a few may all use.
+    /// Each client's fraction of an allowance that a few clients could all use in full.
     pub(super) fn share(&self, limits: &Limits) -> f64 {
         limits.push_late.div_duration_f64(self.push_late(limits))
     }

@@ -16,18 +16,18 @@ use super::budget::Retry;
 use super::context::{Attempt, Context};
 use super::nodes::is_at_or_after;
 
-/// The pause between questions doubles at most so often with the attempts that have failed.
+/// The pause between probes doubles with each failed attempt, at most this many times.
 const MAX_DOUBLINGS: u32 = 2;
-/// No leader is believed beyond this, so a push that was lost is sent again in the end.
+/// The longest queue time that a leader may claim, so that a push that was lost is sent again in the end.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(120);
 
-/// For the oldest part of one attempt.
+/// Finds out whether the oldest part of one attempt is still queued, or was lost.
 pub(super) struct Overdue {
     since: Time,
-    /// The least time between two questions.
+    /// The least time between two probes.
     pause: Duration,
     ask_at: Time,
-    /// The number of the first question that is unanswered, and when it was sent.
+    /// The number of the first probe that is unanswered, and when it was sent.
     asked: Option<(Attempt, Time)>,
     read_by: Option<Time>,
     queue_time: Duration,
@@ -41,7 +41,7 @@ impl Overdue {
         Self { since: cx.now, pause, ask_at, asked: None, read_by: None, queue_time, is_lost: false }
     }
 
-    /// Asks the node if it is time to, and says when that is next.
+    /// Probes the node if that is due, and returns when to call again.
     pub(super) fn drive(&mut self, cx: &mut Context, node: &Address, shard: ShardId) -> Time {
         if cx.now >= self.ask_at {
             self.ask_at = cx.now + self.pause;
@@ -71,13 +71,13 @@ impl Overdue {
         self.is_lost
     }
 
-    /// Whether the node has left a question unanswered for so long.
+    /// Whether the node has left a probe unanswered for `span`.
     pub(super) fn is_unread_for(&self, now: Time, span: Duration) -> bool {
         self.asked.is_some_and(|(_, at)| now - at >= span)
     }
 
-    /// For how long pushes wait at the leader, by its own word. Until it is asked, that is for how long it has kept this one
-    /// waiting while it answered other requests. Silence does not count, since a worker rides an outage out.
+    /// For how long pushes wait at the leader, as it reports. Before the first probe, this is for how long the leader has kept this
+    /// part waiting while it answered other requests. Silence does not count, since a worker rides an outage out.
     pub(super) fn queue_time(&self, heard_at: Time) -> Duration {
         if self.read_by.is_none() { heard_at.max(self.since) - self.since } else { self.queue_time }
     }

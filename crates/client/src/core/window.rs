@@ -35,7 +35,7 @@ enum Session {
     Open { id: SessionId, next_sequence: u64 },
 }
 
-/// In this attempt, for so many parts from the next to be sent.
+/// The state of this attempt's offer, and how many parts it covers, counted from the next to be sent.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Offer {
     None,
@@ -53,7 +53,7 @@ pub(super) struct Window {
     limit: WindowLimit,
     /// Since when the oldest part has been the oldest.
     waiting_since: Time,
-    /// What has been done about that wait.
+    /// Whether the node has been probed during that wait, and how often followers were asked who leads.
     has_probed: bool,
     enquiries: u32,
     lacks_leader: bool,
@@ -71,7 +71,7 @@ pub(super) struct Window {
     /// How many of the first parts have been sent in this attempt, and their size.
     in_flight: usize,
     in_flight_bytes: usize,
-    /// How much the leader last allowed, once it has said so.
+    /// The leader's latest standing grant, once it has given one.
     credit_bytes: Option<usize>,
     offer: Offer,
     /// Attempts that have failed since the last progress. After one, a single part or an offer tests the way.
@@ -120,7 +120,7 @@ impl Window {
         }
     }
 
-    /// Its parts, which have no outcome yet.
+    /// Ends the window, and returns its parts without an outcome.
     pub(super) fn drain(self, cx: &mut Context) -> VecDeque<Part> {
         cx.stats.window_bytes -= self.bytes as u64;
         self.parts
@@ -154,7 +154,7 @@ impl Window {
         (0..self.parts.len()).map(|_| end(self.take(cx, 0))).collect()
     }
 
-    /// Says whether there was a session to close, and a leader to ask.
+    /// Returns whether there was a session to close, and a leader to ask.
     pub(super) fn close_session(self, cx: &mut Context) -> bool {
         let (shard, Session::Open { id: session, .. }) = (self.shard, self.session) else { return false };
         let Some(way) = cx.way_to_leader(shard) else { return false };
@@ -162,7 +162,7 @@ impl Window {
         true
     }
 
-    /// It may have room. But all its clients turn to it at once, and it has granted them nothing yet.
+    /// Ends a long backoff, since a new leader may have room. The old credit is void, because all clients turn to it at once.
     pub(super) fn meet_new_leader(&mut self, cx: &Context) {
         (self.busy_since, self.credit_bytes) = (None, None);
         self.backoff.end_by(cx.now + cx.limits.max_backoff);

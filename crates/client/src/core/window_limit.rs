@@ -12,27 +12,28 @@ use std::time::Duration;
 
 use embedps_protocol::Time;
 
-/// So the next is ready when one is answered.
+/// With two parts, the next is ready when one is answered.
 const MIN_PARTS: usize = 2;
-/// What an unproven window keeps while it waits for credit, and the answers in time that prove it.
+/// How many parts an unproven window keeps while it waits for credit. `PROVING_ANSWERS` timely answers lift this limit.
 const FIRST_PARTS: usize = 4;
 const PROVING_ANSWERS: u32 = 16;
-/// A push is late after so many times the target. A worker stands still while its window shrinks, which a lesser gain is not worth.
+/// A push is late after this many times the target. A worker stands still while its window shrinks, so a small overrun is not worth
+/// shrinking it.
 const LATE_FACTOR: u32 = 2;
-/// The limit ends with answers that are so many times quicker than the target. In a short window, they must have been so for as long
-/// as the target: a full log takes a burst of pushes after each checkpoint, and then as few as before.
+/// The limit is lifted by answers that are this many times quicker than the target. In a short window, they must stay that quick
+/// for as long as the target: a full log takes a burst of pushes after each checkpoint, and then as few as before.
 const PROMPT_DIVISOR: u32 = 8;
 /// For the same reason, a limit grows at most by this factor with each answer.
 const MAX_GROWTH: f64 = 2.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum WindowLimit {
-    /// It has had only so many answers, and none was late.
+    /// The window has had only this many answers, and none was late.
     Unproven(u32),
     Free,
     /// Every answer has been late since then.
     Late(Time),
-    /// To so many parts. The shard last seemed overloaded at `slow_at`.
+    /// The window keeps at most `parts`. The shard last seemed overloaded at `slow_at`.
     Limited {
         parts: usize,
         slow_at: Time,
@@ -46,7 +47,7 @@ impl Default for WindowLimit {
 }
 
 impl WindowLimit {
-    /// Pushes have queued for so long at a leader that is in reach.
+    /// Takes in for how long pushes queue at a leader that is reachable.
     pub(super) fn note_queue(&mut self, now: Time, queue_time: Duration, target: Duration) {
         let parts = match *self {
             _ if queue_time <= target => return,
@@ -78,7 +79,8 @@ impl WindowLimit {
         };
     }
 
-    /// Whether a window of so many parts takes no more. It `awaits_credit` if a leader that runs has no room for its next.
+    /// Whether a window that holds `parts` should take no more. `awaits_credit` means that a live leader has no room for its next
+    /// part.
     pub(super) fn holds_back(self, parts: usize, awaits_credit: bool) -> bool {
         match self {
             Self::Unproven(_) => awaits_credit && parts >= FIRST_PARTS,

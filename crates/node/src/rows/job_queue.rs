@@ -1,6 +1,6 @@
 //! Hands one shard's row jobs out to threads, a step at a time, so that the outcome is that of running them in order.
 //!
-//! Jobs run in order, one at a time, and small pushes many in one step. Visiting stripes costs more than that, so a line does it
+//! Jobs run in order, one at a time, and small pushes many in one step. Visiting stripes costs more than that, so the queue does it
 //! only once one thread has fallen behind and it has been [given another](JobQueue::share), and until it has caught up.
 //!
 //! A push, a pull or a large cut then begins in order. A thread takes a stripe through all the jobs that have begun, in that order, so

@@ -1,6 +1,6 @@
 //! The pulls that one shard answers under its [`ReadPermit`], without the driver.
 //!
-//! The permit is kept under the same lock as the shard's line. So a pull's job follows all those that its permit counts
+//! The permit is kept under the same lock as the shard's job queue. So a pull's job follows all those that its permit counts
 //! on, and precedes any for which that is withdrawn.
 
 use std::collections::VecDeque;

@@ -21,12 +21,12 @@ use crate::push::{Aging, AgingFacts, Attempt, Grant, Pending, Proposal};
 use crate::reserve::Reserve;
 use crate::view::View;
 
-/// A request has left the line.
+/// What becomes of a request that has left the leader's queue.
 pub(crate) struct Admission {
     pub(crate) asker: Asker,
-    /// The leader counts on its being appended before any other. Without one, the request gets this result.
+    /// The request's entry, which must be appended before any other, or else the result that the request gets at once.
     pub(crate) entry: Result<Vetted, Result<Answer, Decline>>,
-    /// The voters for whose word on room it has waited in vain.
+    /// The voters that did not answer the request for memory in time.
     pub(crate) ignored_by: Vec<ReplicaId>,
 }
 
@@ -52,7 +52,7 @@ impl Leader {
         Err(Decline::Busy)
     }
 
-    /// Puts a push of so many bytes in line, before it is sent. Returns whoever has no place in it then.
+    /// Queues the offer of a push of `bytes`. If the queue is full, returns the offer that has lost its place, which may be this one.
     pub(crate) fn take_offer(
         &mut self,
         view: &View,
@@ -72,7 +72,7 @@ impl Leader {
         self.aging.turned_away(view.env.now, asker.team, attempt, view.machine.state().sessions.len());
     }
 
-    /// Only if its session is open, as far as this replica can tell. Any other offer holds up expiry only if it is declined:
+    /// Holds up expiry for an offer whose session seems open. Any other offer holds it up only if it is declined:
     /// its client then cannot learn that it needs a new session.
     fn note_waiting_offer(&mut self, view: &View, asker: Asker, tag: PushTag) {
         if view.machine.applied() < self.first_index
@@ -82,7 +82,7 @@ impl Leader {
         }
     }
 
-    /// Those who must offer their pushes again.
+    /// The clients that must repeat their offers, to show that they are still there.
     pub(crate) fn doubt_offers(&mut self, env: &Env) -> Vec<Asker> {
         let askers = self.inbox.doubt_offers(env.now, inbox_bounds(env));
         if !askers.is_empty() {
@@ -135,7 +135,7 @@ impl Leader {
         )
     }
 
-    /// Whether a request waits, and little enough is under way to let it in.
+    /// Whether a request waits, and neither the log's rate, nor the bytes in flight, nor a split holds it back.
     pub(crate) fn has_admissible(&self, view: &View) -> bool {
         self.has_requests()
             && self.throttle.is_open()
@@ -303,7 +303,7 @@ impl Leader {
         }
     }
 
-    /// For a child that opens.
+    /// Starts the clock of expiry in a child that has just opened.
     pub(crate) fn begin_aging(&mut self, now: Time) {
         self.aging = Aging::after_opening(now);
     }

@@ -21,14 +21,14 @@ pub(super) struct NextRequest {
     pub(super) proposal: Proposal,
     pub(super) loan: Loan,
     pub(super) arrived: Time,
-    /// When it left the line.
+    /// When the request left the leader's queue.
     pub(super) since: Time,
     pub(super) weight: RowGrowth,
     /// Whether it was weighed while earlier entries were still to be applied.
     is_weighed_early: bool,
-    /// The most that it adds to any crowd of rows, once that has been worked out.
+    /// The most that the push adds to any group of rows with like hashes, once that has been worked out.
     pub(super) crowding: Option<u64>,
-    /// The voters for whose word it has waited in vain.
+    /// The voters that did not answer the request for memory in time.
     pub(super) ignored_by: Vec<ReplicaId>,
 }
 
@@ -47,19 +47,19 @@ impl NextRequest {
         }
     }
 
-    /// Whether it has waited for a minority for as long as it should.
+    /// Whether the request has waited long enough for a minority of the voters.
     fn is_overdue(&self, env: &Env) -> bool {
         env.now - self.since >= 2 * env.election_timeout()
     }
 }
 
-/// What the voters say to a push.
+/// Whether the voters have room for a push.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Fit {
     /// It adds at most so much. A deletion is charged its own size, so only a push that leaves the same rows has no charge.
     Fits(u64),
     TooMuch,
-    /// Its rows could not be parted into pieces.
+    /// So many of its rows have like hashes that the shard could no longer be copied in pieces.
     Crowded,
     /// It has new rows, and the disks are too small for more.
     OutOfDisk,
@@ -67,12 +67,12 @@ pub(super) enum Fit {
 
 /// What the leader has logged against the voters' room, and what more it has asked for.
 pub(crate) struct MemoryAccount {
-    /// Of the entry that opened the term.
+    /// The index of the entry that opened the term.
     first_index: u64,
     charges: Charges,
     /// As `charges`, in parts of [`FULL_CROWD`].
     crowding: Charges,
-    /// The last that it has asked for, and where that push is in the log.
+    /// The leader's last request for memory, and the index of that push once it is logged.
     want: Option<(Want, Option<u64>)>,
 }
 
@@ -92,7 +92,7 @@ impl MemoryAccount {
         }
     }
 
-    /// `None` while that is not known of the leader's next request.
+    /// Whether the leader's next request fits. `None` while it must wait to be weighed, or for the voters' answers.
     pub(super) fn find_room(
         &mut self,
         view: &View,
@@ -164,7 +164,7 @@ impl MemoryAccount {
         fit
     }
 
-    /// `None` until the batch has been weighed.
+    /// Whether the batch adds rows. `None` until it has been weighed.
     ///
     /// If each push waited for all earlier ones to be applied, a full shard would take one for each round trip. So it waits only
     /// for those that add or delete rows, which are the ones with a charge. But any push may bring an ID nearer to admission.
@@ -202,7 +202,7 @@ impl MemoryAccount {
         measured < self.first_index || logged.saturating_add(crowding) > FULL_CROWD
     }
 
-    /// The want of a push that is not in the log yet.
+    /// The request for memory of a push that is not in the log yet.
     pub(crate) fn open_want(&self) -> Option<Want> {
         let (want, logged_at) = self.want?;
         logged_at.is_none().then_some(want)
@@ -236,7 +236,8 @@ impl MemoryAccount {
         .then_some(Fit::Fits(bytes))
     }
 
-    /// A promise must last until the push has been measured, which its giver's `index` shows.
+    /// The request for memory that still stands for a voter that has measured its rows up to `index`. A promise must last until the
+    /// push has been measured.
     pub(crate) fn want_until(&self, index: u64) -> Option<Want> {
         let (want, logged_at) = self.want?;
         logged_at.is_none_or(|at| index < at).then_some(want)
@@ -268,7 +269,7 @@ fn restores(tables: &TableSet, batch: &[u8]) -> impl Iterator<Item = u64> {
     batch::sections(batch).flatten().filter_map(|section| tables.get(section.table)?.staged)
 }
 
-/// A minority's disks have no push refused.
+/// Whether a majority of the voters lack the disk for the batch. A minority's full disks refuse no push.
 fn lacks_disk(view: &View, tables: &TableSet, batch: &[u8], growth_bytes: u64) -> bool {
     let is_load = || batch::is_import(batch) || restores(tables, batch).next().is_some();
     view.meta.members.is_majority(|id| {

@@ -42,7 +42,7 @@ pub(super) struct Push {
 /// The entry for a request.
 #[derive(Debug)]
 pub(crate) struct Vetted {
-    /// Another that must go into the log just before it.
+    /// Another entry that must go into the log just before it.
     pub(crate) before: Option<Command>,
     pub(crate) command: Command,
     pub(crate) payload: Bytes,
@@ -86,7 +86,7 @@ impl Vetting {
         self.declined_for_tables.is_some_and(|at| env.now - at < env.limits.push_patience)
     }
 
-    /// Whether that is within its team's share, against which it then counts. Declines if earlier entries leave that open.
+    /// Whether the `added` writers fit in their team's share, to which they are then charged. Declines if that depends on unapplied entries.
     pub(super) fn let_in(
         &mut self,
         view: &View,

@@ -13,7 +13,7 @@ const CREDIT_TURNS: u32 = 4;
 
 pub(crate) struct Turns {
     period: Duration,
-    /// When the credit will be whole again.
+    /// When the full burst of turns will be available again.
     whole_at: Time,
     rushed_until: Time,
     /// While a turn is under way: when its frames leave, even if its sync has not finished.

@@ -21,31 +21,33 @@ use crate::grants::Commitments;
 use crate::group::Replica;
 use crate::{ConnectionId, Output};
 
-/// Besides what it has lately saved, the window has so many times [`crate::Limits::working_push_bytes`] for each thread.
+/// Besides what the node has lately saved, its window has this many times [`crate::Limits::working_push_bytes`] for each thread.
 const LEAST_WINDOW_FACTOR: usize = 2;
-/// Among so many, a client that is slow to use its grant holds up nobody.
+/// With grants for this many clients at once, one that is slow to use its grant holds up nobody.
 const SEVERAL_CLIENTS: usize = 8;
-/// By so much may a line be shorter than a partner's. It must be more than what a line gains between two reports.
+/// How much shorter a leader's line may be than a partner's before the leader holds back. It must exceed what a line gains between
+/// two reports.
 const MAX_HEAD_START: Duration = Duration::from_secs(1);
 /// A line that has not moved for this long holds up no other.
 const LINE_MEMORY: Duration = Duration::from_millis(500);
-/// Only nodes this busy keep abreast. Where some have time to spare, a long line must stand out, so that pulls and leads move.
+/// Only nodes this busy wait for their partners' lines. Where some have time to spare, a long line must stand out, so that pulls
+/// and leads move.
 const MIN_BUSY_PERCENT: u8 = 90;
 
 #[derive(Default)]
 pub(super) struct Offers {
-    /// Those whose leaders have offers in line, or granted pushes that are not yet in the log.
+    /// The shards whose leaders have offers in line, or granted pushes that are not yet in the log.
     shards: BTreeSet<ShardId>,
     /// What each client has offered since its last grant. Some of that may have left the lines.
     of_clients: BTreeMap<ConnectionId, Vec<(ShardId, SessionId)>>,
-    /// The shard that has last named a client.
+    /// The shard whose line chose the last client to be granted.
     last_served: Option<ShardId>,
     /// The longest of the lines that have lately moved, and when it did.
     longest_line: (Duration, Time),
 }
 
 impl Offers {
-    /// For a shard that the node leads.
+    /// Records a client's offer to a shard that this node leads.
     pub(super) fn note(&mut self, asker: Asker, shard: ShardId, session: SessionId) {
         self.shards.insert(shard);
         if let Some(connection) = own_connection(asker) {
@@ -61,7 +63,7 @@ impl Offers {
         self.of_clients.remove(&connection);
     }
 
-    /// What the node tells its partners.
+    /// The wait in this node's longest line, which it reports to its partners.
     pub(super) fn line(&self, now: Time) -> Duration {
         let (line, at) = self.longest_line;
         if now - at < LINE_MEMORY { line } else { Duration::ZERO }
@@ -73,7 +75,7 @@ impl Offers {
         }
     }
 
-    /// The next to name a client comes first.
+    /// The shards with offers, beginning with the one whose turn it is to choose a client.
     fn in_turn(&self) -> VecDeque<ShardId> {
         let mut shards = VecDeque::from_iter(self.shards.iter().copied());
         shards.rotate_left(shards.partition_point(|shard| Some(*shard) <= self.last_served));
@@ -81,7 +83,7 @@ impl Offers {
     }
 }
 
-/// That of a relayed request is another node's.
+/// The asker's connection to this node. A relayed request has none, since its connection ends at another node.
 fn own_connection(asker: Asker) -> Option<ConnectionId> {
     (!matches!(asker.route, Route::Relay { .. })).then_some(asker.connection)
 }
@@ -98,7 +100,8 @@ fn is_ahead(replica: &Replica, line: Duration, cx: &Context) -> bool {
         && replica.commitments().is_some_and(|it| it.awaited_bytes + it.waiting_bytes > 0)
 }
 
-/// Their parts reach the logs at different times, and each answer of its own would cost two packets.
+/// Bundles the acknowledgements of parts that were granted together. They reach the logs at different times, and each separate
+/// answer would cost two packets.
 fn acknowledge_together(cx: &mut Context, askers: &[Asker]) {
     for Asker { connection, id, .. } in askers.iter().filter(|asker| asker.route == Route::Direct) {
         let released = cx.out.bundles.add_granted(cx.env.now, *connection, *id);
@@ -107,7 +110,7 @@ fn acknowledge_together(cx: &mut Context, askers: &[Asker]) {
 }
 
 impl Node {
-    /// Once the replicas have taken what they can into their logs.
+    /// Grants the offers that now have room. Call it after the replicas have moved what they can into their logs.
     pub(super) fn grant_offers(&mut self) {
         let Self { cx, replicas, offers, .. } = self;
         let mut all = Commitments::default();

@@ -3,7 +3,7 @@
 //! The shards of a set have different leaders, which evens out the bytes. Where pushes are a few rows, messages
 //! cost more than bytes, so a client hands all of a set's pushes to one member. That member sends them on with
 //! those of all other clients, once a turn, and the answers come back the same way. It keeps each push, so
-//! the leader need not send it the bytes back (`link/kept.rs`).
+//! the leader need not send it the bytes back (`link/relayed_payloads.rs`).
 //!
 //! A client that cannot reach a leader at all opens its sessions and sends all its pushes this way.
 //!

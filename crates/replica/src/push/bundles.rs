@@ -12,9 +12,10 @@ use embedps_protocol::{Answer, Response, Time};
 
 use crate::ConnectionId;
 
-/// Further pushes begin another bundle.
+/// The most pushes in one bundle. Further pushes begin another.
 const MAX_PUSHES: usize = 64;
-/// At a saturated node, it takes so many times as long from the grants to the last answer.
+/// A saturated node holds answers this many times as long, since that is how much longer it takes from the grants to the last
+/// answer.
 const SATURATED_FACTOR: u32 = 15;
 
 pub(crate) struct Bundles {
@@ -22,7 +23,7 @@ pub(crate) struct Bundles {
     span: Duration,
     /// No answer is held once the first push is this old.
     patience: Duration,
-    /// A client has one at a time. The answers to its earlier pushes are not held.
+    /// Each client's newest bundle. The answers to its earlier pushes are not held.
     open: BTreeMap<ConnectionId, Bundle>,
 }
 
@@ -58,7 +59,7 @@ impl Bundles {
         released
     }
 
-    /// Takes in any response, and passes on those that are to be sent now. Bad news does not wait.
+    /// Takes in any response, and passes on those that are to be sent now. A decline or a refusal is never held.
     pub(crate) fn answer(
         &mut self,
         client: ConnectionId,

@@ -10,7 +10,7 @@ use crate::Outcome;
 use crate::core::context::{Attempt, Context, Task};
 
 impl Window {
-    /// An answer is final whichever attempt's copy it is for.
+    /// Takes in the response to a push or an offer. An answer is final even if it is for the copy of an earlier attempt.
     pub(in crate::core) fn handle_push(
         &mut self,
         cx: &mut Context,
@@ -53,7 +53,7 @@ impl Window {
                     let ended = recovered.map_or(Duration::ZERO, |age| self.recovered.hear(cx.now, age));
                     self.end_session(cx, ended)
                 }
-                // The part has since been sent under another.
+                // The part has since been sent under another session.
                 _ => Ended::new(),
             },
             Err(Decline::Busy) if attempt == self.attempt => self.declined_as_busy(cx),
@@ -83,7 +83,7 @@ impl Window {
         }
     }
 
-    /// The parts that were sent are in doubt, but for those first sent less than `ended` ago.
+    /// Gives up a session that ended this long ago. Parts that were first sent before its end are in doubt, and the others go again.
     fn end_session(&mut self, cx: &mut Context, ended: Duration) -> Ended {
         self.session = Session::None;
         self.new_attempt();
@@ -94,7 +94,7 @@ impl Window {
         (0..sent).map(|_| (self.take(cx, 0), Outcome::InDoubt)).collect()
     }
 
-    /// Gives up the parts that a shard which has halted has turned away. Only `recover` helps it, and ends the session.
+    /// Gives up the parts that a halted shard has turned away. Only `recover` restarts such a shard, and that ends the session.
     pub(in crate::core) fn end_if_halted(&mut self, cx: &mut Context) -> Ended {
         let as_of = self.parts.front().and_then(|_| cx.halted_as_of(self.shard));
         let is_refused = |part: &Part| as_of > Some(part.admitted);
@@ -132,7 +132,8 @@ impl Window {
         }
     }
 
-    /// Only the first decline of an attempt counts: the rest are its echoes. After a second, a large part is only offered.
+    /// Starts a new attempt after a pause. Only an attempt's first decline counts, since the others have the same cause.
+    /// After two failed attempts, a large part is offered before it is sent again.
     fn declined(&mut self, cx: &mut Context, attempt: Attempt) -> Ended {
         if attempt == self.attempt {
             self.backoff.declined(cx, self.failures, self.waiting_since);
@@ -145,8 +146,8 @@ impl Window {
         Ended::new()
     }
 
-    /// The leader could not keep its grant, so the next attempt begins with an offer. If it has no room even for that,
-    /// thousands are trying, and each pauses for about as long as that has lasted.
+    /// The leader could not keep its grant, so the next attempt begins with an offer. If it has no room even for offers,
+    /// thousands of clients are trying, so each pauses for about as long as the leader has been busy.
     fn declined_as_busy(&mut self, cx: &mut Context) -> Ended {
         let ended = self.declined(cx, self.attempt);
         let since = self.parts[0].admitted.max(*self.busy_since.get_or_insert(cx.now));

@@ -15,9 +15,9 @@ use crate::core::lag::Calls;
 const MAX_AWAITED_TURNS: u32 = 4;
 
 impl Window {
-    /// The size of the next part does not count, so a large one cannot starve.
+    /// Whether the window is at one of its fixed bounds. The size of the next part does not count, so a large one cannot starve.
     ///
-    /// If that has gradients, `earlier` has the unanswered pushes of each of its tables that may have too many.
+    /// If the next part has gradients, `earlier` has the unanswered pushes of each of its tables that may be at the bound.
     pub(in crate::core) fn is_full(&self, cx: &Context, earlier: Option<&BTreeSet<&Calls>>) -> bool {
         let limits = &cx.limits;
         let holds = |call: &&CallId| self.parts.binary_search_by_key(*call, |part| part.call).is_ok();
@@ -35,7 +35,7 @@ impl Window {
                 || cx.stats.window_bytes >= limits.total_window_bytes as u64)
     }
 
-    /// See [`crate::core::window_limit`].
+    /// Whether the worker outruns an overloaded shard, and should wait. See [`crate::core::window_limit`].
     pub(in crate::core) fn is_ahead_of_shard(&mut self, cx: &Context) -> bool {
         let mut awaits_credit = self.busy_since.is_some();
         if let Some(flight) = self.flight_in_reach(cx) {
@@ -78,8 +78,8 @@ impl Window {
         }
     }
 
-    /// The node for whose grant a part of an earlier call waits, if that grant or the last has taken beyond the target. A slow transfer does not count,
-    /// since a pull can use the other direction meanwhile.
+    /// The node at which a part of an earlier call waits for a grant, if that wait or the last one has exceeded the target.
+    /// A slow transfer does not count, since a pull can use the other direction meanwhile.
     pub(in crate::core) fn long_line(&self, cx: &Context, before: CallId) -> Option<&Address> {
         let wait = if let Offer::Made(_) = self.offer { cx.now - self.waiting_since } else { Duration::ZERO };
         let is_long = self.parts.get(self.in_flight).is_some_and(|it| it.call < before)
@@ -87,7 +87,7 @@ impl Window {
         Some(self.flight.as_ref().filter(|_| is_long && self.awaits_turn(cx))?.way.first_stop())
     }
 
-    /// Whether it has parts that a node has declined, or for which no leader is known.
+    /// Whether the window has parts that a node has declined, or for which no leader is known.
     pub(in crate::core) fn is_troubled(&self) -> bool {
         !self.parts.is_empty() && (self.failures > 0 || self.lacks_leader)
     }

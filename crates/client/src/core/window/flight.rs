@@ -10,21 +10,22 @@ use crate::core::context::Context;
 use crate::core::overdue::Overdue;
 use crate::core::routes::PathToLeader;
 
-/// Where an attempt went.
+/// The attempt that is under way.
 pub(super) struct Flight {
     pub(super) way: PathToLeader,
+    /// Whether it goes through a relay because the leader is unreachable, and not to save packets.
     pub(super) is_detour: bool,
-    /// It began with a copy, and has made no progress. If it breaks off too, the next one only tests the way.
+    /// It began by resending a part, and has made no progress. If it fails too, the next attempt sends only one part.
     pub(super) is_repeat: bool,
     pub(super) connection: u32,
     pub(super) overdue: Overdue,
 }
 
 impl Flight {
-    /// Whether its way is open, and still goes where `now` does.
+    /// Whether the attempt's connection still stands, and leads to the same leader as the path that is chosen `now`.
     fn is_on_course(&self, cx: &mut Context, shard: ShardId, now: &PathToLeader) -> bool {
         let PathToLeader { leader, relay } = &self.way;
-        // A way around a leader that is out of reach has only another like it to fall back on.
+        // On a detour the leader is unreachable and only another relay could help, so wait longer before changing relays.
         let patience = if self.is_detour { cx.limits.resend } else { cx.limits.silence };
         leader.node == now.leader.node
             && (leader.term == now.leader.term || leader.term == 0)
@@ -35,7 +36,7 @@ impl Flight {
                 .is_some_and(|relay| cx.is_silent(relay, shard, patience) && cx.may_retry(Retry::Resend))
     }
 
-    /// Whether its relay has long left the oldest part unread, while another has answered every probe. A node with a
+    /// Whether the attempt's relay has long left the oldest part unread, while another has answered every probe. A node with a
     /// growing backlog is never silent, since it keeps answering old requests.
     fn has_quicker_detour(&self, cx: &Context, now: &PathToLeader) -> bool {
         self.overdue.is_unread_for(cx.now, cx.limits.resend / 2)
@@ -45,6 +46,7 @@ impl Flight {
 }
 
 impl Window {
+    /// Starts a new attempt if this one has failed, and sends what may be sent. Returns when to call again.
     pub(in crate::core) fn drive(&mut self, cx: &mut Context) -> Option<Time> {
         self.parts.front()?;
         let way = cx.way_to_leader(self.shard);
@@ -75,9 +77,9 @@ impl Window {
         Some(self.watch_for_election(cx).map_or(next, |at| at.min(next)))
     }
 
-    /// Has a follower speak up once an election could be over. Returns when to ask next, if at all.
+    /// Asks a follower who leads, once an election could be over. Returns when to ask next, if at all.
     ///
-    /// After a part that waited as long, another such wait suggests no election, and a question that stands is enough. Otherwise a
+    /// If the last part waited as long, this wait suggests no election, and a question that is still open is enough. Otherwise a
     /// crowd asks nodes of release 0.4.0 once more after a period, since those send no news.
     fn watch_for_election(&mut self, cx: &mut Context) -> Option<Time> {
         let (election, period) = (cx.limits.resend / 2, cx.crowd.period(&cx.limits));
@@ -93,7 +95,7 @@ impl Window {
         if cx.now < ask_at {
             return Some(ask_at);
         }
-        // A follower tells those first who have asked last.
+        // A follower announces a new leader first to the clients that asked most recently.
         cx.ask_heirs(self.shard, if is_usual { Duration::MAX } else { election });
         self.enquiries += 1;
         self.watch_for_election(cx)

@@ -17,10 +17,10 @@ pub(in crate::core) struct Part {
     pub batch: Payload,
     pub writer: Option<Arc<WriterTag>>,
     pub tables_version: u64,
-    /// The node that should pass it on: see [`crate::core::entry`].
+    /// The node that should relay it to the leader: see [`crate::core::entry`].
     pub entry: Option<Address>,
     pub admitted: Time,
-    /// How many parts its window had with it.
+    /// How many parts the window held once this one was added.
     pub depth: usize,
     pub sent: Option<FirstSend>,
 }
@@ -30,7 +30,7 @@ impl Part {
         self.writer.as_ref().is_some_and(|writer| writer.batch.is_some())
     }
 
-    /// Whether a split has left it nothing but its sequence number to use up. Its call does not wait for it.
+    /// Whether a split has taken all its rows, so that it only uses up its sequence number. Its call does not wait for it.
     pub(in crate::core) fn is_filler(&self) -> bool {
         self.batch.len() == 0 && !self.is_numbered()
     }
@@ -44,7 +44,7 @@ impl Part {
     }
 }
 
-/// A part's first sending.
+/// What a part got when it was first sent. It keeps that through every resend.
 #[derive(Clone, Copy)]
 pub(in crate::core) struct FirstSend {
     pub(super) sequence: u64,

@@ -19,10 +19,10 @@ use crate::core::context::{Context, Topic};
 use crate::core::overdue::Overdue;
 use crate::core::routes::PathToLeader;
 
-/// Parts join an offer while it stays within this.
+/// Parts join an offer as long as it stays within this size.
 const MAX_JOINT_OFFER_BYTES: usize = 64 << 10;
-/// An offer is one turn at the leader. If that is too short of room to grant even one part unasked, turns of a whole
-/// window would serve each worker in rare bursts.
+/// The most parts in one offer to a leader whose standing grant does not cover even one. Each offer is one turn in the
+/// leader's queue, so offers of whole windows would serve each worker in rare bursts.
 const SHORT_TURN_PARTS: usize = 4;
 /// How many of the first parts to offer, and their size. The shard adds the overhead of one by itself.
 fn joint_offer(parts: &VecDeque<Part>, most: usize, claims_bytes: usize, room_bytes: usize) -> (usize, u32) {
@@ -53,6 +53,7 @@ impl Window {
         next.entry.clone().filter(|node| is_smooth && !cx.nodes.is_doubted(node))
     }
 
+    /// Opens the session, or sends the parts that the leader has room for and offers the next.
     pub(super) fn send(&mut self, cx: &mut Context, mut way: PathToLeader) {
         let (shard, is_detour, is_repeat) = (self.shard, way.relay.is_some(), self.parts[0].sent.is_some());
         if !is_detour && self.in_flight == 0 && self.parts[0].entry.is_none() {
@@ -81,8 +82,8 @@ impl Window {
             Session::Open { id, next_sequence } => {
                 let answered_below = self.parts[0].sent.map_or(*next_sequence, |sent| sent.sequence);
                 let credit_bytes = self.credit_bytes.unwrap_or(cx.limits.first_credit_bytes);
-                // Behind a part that is overdue, others would only fill the log of a leader that has stalled. And
-                // where one part has taken that long, a batch would outlast the followers' patience with their leader.
+                // Only one part goes at a time while the oldest is overdue, since more would fill the log of a stalled
+                // leader. Likewise after a very slow part: several such would outlast the followers' patience with their leader.
                 let is_moving = self.failures == 0
                     && cx.now - self.waiting_since < cx.limits.resend
                     && self.last_wait < 2 * cx.limits.outage;
@@ -102,7 +103,7 @@ impl Window {
                         Offer::None if self.in_flight == 0 => {
                             let serial = part.serial;
                             let is_short = credit_bytes < part.cost_bytes();
-                            // It names the last part, so that the leader keeps the rows of the whole backlog alive.
+                            // The offer names the last part, so that the leader keeps the rows of the whole backlog alive.
                             let unsent = self.parts.iter().rev().take_while(|it| it.sent.is_none()).count();
                             let sequence = *next_sequence + unsent as u64 - 1;
                             let tag = PushTag { session: *id, sequence, answered_below };

@@ -63,6 +63,7 @@ nav:
       - reference/snapshot-rules.md
       - reference/follower-rules.md
       - reference/placement.md
+      - reference/overload.md
       - reference/recover.md
       - reference/earlier-upgrades.md
       - Security model: repository/SECURITY.md

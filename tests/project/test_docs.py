@@ -10,6 +10,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 import embedps
 from cluster import PROGRAM, ROOT
 
@@ -75,15 +77,16 @@ def test_users_pages_cite_no_commits() -> None:
         assert re.findall(r"\b(?=\w*\d)(?=\w*[a-f])[0-9a-f]{7}\b", page.read_text()) == [], page
 
 
-def test_the_files_and_functions_that_the_architecture_names_exist() -> None:
-    page, file = (ROOT / "docs/architecture.md").read_text(), ROOT
+@pytest.mark.parametrize("name", ["architecture.md", "reference/overload.md"])
+def test_the_files_and_functions_that_the_architecture_names_exist(name: str) -> None:
+    page, file = (ROOT / "docs" / name).read_text(), ROOT
     for functions, path in re.findall(r"((?:`\w+` (?:and|in) )*)`([\w/]+(?:\.rs|/))`", page):
         if path not in ("crates/", "src/", "fuzz/"):
             crate, _, rest = path.partition("/")
             file = ROOT / "crates" / crate / "src" / rest if rest else file.with_name(path)
             assert file.exists(), path
-            for name in re.findall(r"`(\w+)`", functions):
-                assert f"fn {name}(" in file.read_text(), f"{path} has no {name}"
+            for function in re.findall(r"`(\w+)`", functions):
+                assert f"fn {function}(" in file.read_text(), f"{path} has no {function}"
 
 
 def test_the_tests_that_are_said_to_hold_the_promises_exist() -> None:

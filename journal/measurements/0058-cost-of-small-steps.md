@@ -10,7 +10,7 @@ They were counted on a loaded machine, in single runs of 5 to 8 s.
 | packets at 800 such steps | 7,200 | 3,452 | 4,000 |
 | syncs at either load | | 63 to 67 | 100 |
 
-Before [the entry node](../../docs/architecture.md#the-entry-node) relayed the pushes, the two loads took 760 and 4,517 packets.
+Before [the entry node](../../docs/architecture.md#entry-nodes-and-turns) relayed the pushes, the two loads took 760 and 4,517 packets.
 A relayed push waits for four turns in place of two, so its median acknowledgement went from 22 to 45 ms.
 
 A profile of `small-steps` is flat now. A quarter of the time is the kernel's, outside the log's thread, and 15% is that

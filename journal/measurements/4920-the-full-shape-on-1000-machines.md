@@ -12,3 +12,5 @@ One machine cannot answer what is left, which depends on hundreds of unequal mac
    - Where does the time go? How far are the steady job and its start from the least that these machines need, how long is each phase's tail, what do the machines do until then, and why are the last ones last?
 
 The second runs even if the first misses, because the last question stands by itself. It does not run if a promise is broken.
+
+The fix for the zone was late, so **22 machines** come first, for five minutes: do the floor and the split of CPU time work where a tunnel carries the network? One machine has no such tunnel.

@@ -8,7 +8,8 @@ from pathlib import Path
 
 PROGRAM = "embedps"
 DISK_THREADS = {"log-writer", "log-reader", "checkpoints", "reader", "aside", "spools"}
-KERNEL_THREADS_PARENT = "2"
+# The file system's journal, the block layer, and the workers that write pages back.
+KERNEL_DISK_THREADS = re.compile(r"jbd2/.*|.*kblockd|kworker/u.*")
 LOOP_TURNS = 100_000
 
 
@@ -27,7 +28,7 @@ class Users:
                 name, fields = _stat(folder)
                 if self.tunnel.fullmatch(name):
                     self._add("tunnel", folder, fields)
-                elif fields[1] == KERNEL_THREADS_PARENT and not name.startswith("ksoftirqd"):
+                elif KERNEL_DISK_THREADS.fullmatch(name):
                     self._add("kernel", folder, fields)
                 elif name.startswith(PROGRAM):
                     self._add("own", folder, fields)

@@ -287,9 +287,9 @@ impl Driver {
 
     fn look_at_memory(&mut self, now: Time) {
         if let Some(free_bytes) = self.memory.look(now, self.node.replica_count(), self.node.held_bytes()) {
-            self.node.note_process_room(
-                self.borrower.as_ref().map_or(u64::MAX, Borrower::free_bytes).min(free_bytes),
-            );
+            let free_bytes = self.borrower.as_ref().map_or(u64::MAX, Borrower::free_bytes).min(free_bytes);
+            self.node.note_process_room(free_bytes);
+            self.memory.gate.unread.note_spare(free_bytes);
         }
     }
 

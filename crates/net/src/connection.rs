@@ -17,7 +17,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, split};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::credentials::Held;
@@ -46,7 +46,8 @@ const CONTROL_SEGMENT_BYTES: u32 = 1200;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// All the workers of a job may call a node at once, which takes a slow one many seconds. If either side gave up sooner,
-/// that work would be lost and asked for again.
+/// that work would be lost and asked for again. A caller's first message takes no work of the node's, so it is due within
+/// [`HANDSHAKE_TIMEOUT`].
 const CROWD_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 const RELOAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// A service's name may have an address for each of a thousand nodes, and a few are enough to find the rest.
@@ -292,7 +293,7 @@ pub async fn accept(
         } else {
             // Each of the node's two turns is one packet. Closing the socket sends what is held back too.
             cork(&stream, true);
-            let greetings = Greetings::answer(&mut stream, ours).await?;
+            let greetings = in_time(HANDSHAKE_TIMEOUT, Greetings::answer(&mut stream, ours)).await?;
             let route =
                 if greetings.know_routes() { Route::offer(&mut stream).await? } else { Route::UNKNOWN };
             cork(&stream, false);
@@ -303,7 +304,7 @@ pub async fn accept(
                 cork(&stream, false);
                 return Ok((purpose, join(socket, stream.into_split(), pass, own)));
             }
-            (greetings, tls::accept(&tunnel::acceptor(), stream).await?)
+            (greetings, tls::accept(&tunnel::acceptor(), stream, CROWD_HANDSHAKE_TIMEOUT).await?)
         };
         let binding = tls::binding(stream.get_ref().1)?;
         let (purpose, pass) = greetings.check(&mut stream, held.secrets(), &binding).await?;
@@ -335,11 +336,12 @@ async fn insist_on_tls(
     mut stream: TcpStream,
     refusal: &[u8],
 ) -> Result<tls::Accepted, Error> {
-    if !tls::begins(&stream).await? {
+    let began = Instant::now();
+    if !in_time(HANDSHAKE_TIMEOUT, tls::begins(&stream)).await? {
         handshake::turn_away(&mut stream, refusal).await;
         return Err(Error::TheyLackTls);
     }
-    tls::accept(acceptor, stream).await
+    tls::accept(acceptor, stream, HANDSHAKE_TIMEOUT.saturating_sub(began.elapsed())).await
 }
 
 /// Boxed, so that the handshake's large state does not stay in the task of every connection.

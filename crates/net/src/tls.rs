@@ -16,7 +16,7 @@ use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WantsServerCert;
+use rustls::server::{Acceptor, WantsServerCert};
 use rustls::version::TLS13;
 use rustls::{
     CertificateError as Fault, ClientConfig, ConfigBuilder, ConnectionCommon, InvalidMessage, RootCertStore,
@@ -25,7 +25,8 @@ use rustls::{
 use tokio::io::{AsyncReadExt, BufReader, Join, Take, join};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+use tokio::time::timeout;
+use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, TlsConnector, client, server};
 
 use crate::read_ahead::ReadAhead;
 use crate::sources::lines;
@@ -205,11 +206,17 @@ pub(crate) async fn begins(stream: &TcpStream) -> Result<bool, Error> {
     if stream.peek(&mut first).await? == 0 { Err(Error::Closed) } else { Ok(first == [FIRST_BYTE]) }
 }
 
-/// The stream ends after [`STRANGER_BYTES`], unless it is passed to [`trust`].
-pub(crate) async fn accept(acceptor: &TlsAcceptor, stream: TcpStream) -> Result<Accepted, Error> {
+/// The caller has `patience` for its first message. The stream ends after [`STRANGER_BYTES`], unless it is passed to [`trust`].
+pub(crate) async fn accept(
+    acceptor: &TlsAcceptor,
+    stream: TcpStream,
+    patience: Duration,
+) -> Result<Accepted, Error> {
     let (input, output) = stream.into_split();
     let input = BufReader::with_capacity(BUFFER_BYTES, input.take(STRANGER_BYTES));
-    acceptor.accept(join(input, output)).await.map_err(explain)
+    let hello = LazyConfigAcceptor::new(Acceptor::default(), join(input, output));
+    let hello = timeout(patience, hello).await.map_err(|_| Error::TimedOut)?.map_err(explain)?;
+    hello.into_stream(acceptor.config().clone()).await.map_err(explain)
 }
 
 pub(crate) fn trust(stream: &mut Accepted) {

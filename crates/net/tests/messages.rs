@@ -85,3 +85,16 @@ async fn garbage_is_an_error() {
     assert!(matches!(read(b"\x05\0\0\0hello").await, Err(Error::Malformed(_))));
     assert!(matches!(read(b"\x05\0\0\0he").await, Err(Error::Closed)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_that_leaves_its_first_message_unfinished_is_dropped_after_five_seconds() {
+    for opening in [&b""[..], b"e"] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        std::io::Write::write_all(&mut caller, opening).unwrap();
+        let (stream, began) = (listener.accept().await.unwrap().0, tokio::time::Instant::now());
+        let own = Identity { name: "node:1".into(), cluster: None };
+        assert!(matches!(accept(stream, own, &Credentials::default()).await, Err(Error::TimedOut)));
+        assert_eq!(began.elapsed().as_secs(), 5);
+    }
+}

@@ -1,4 +1,4 @@
-# 4763: A lone worker gets more turns (not merged)
+# 4763: A lone worker gets more turns
 
 ## The problem
 
@@ -26,13 +26,13 @@ Two workers with steps of 20 ms therefore still wait as long as before.
 
 Five pairs in turn with 41a38813, on twelve cores of a virtual Zen 3, with the first command of 4631. Another benchmark ran on other cores.
 
-| | 41a38813 | With [the patch](../patches/4763-turns-for-a-lone-worker.patch) |
+| | 41a38813 | With the rule |
 |---|---|---|
 | median acknowledgement, ms | 23.2, 24.6, 23.3, 26.6, 23.7 | 3.2, 2.3, 2.4, 3.1, 2.6 |
 | syncs a second; server µs a row (medians) | 67; 62 | 120; 84 |
 
 That is 0.11, where the target was a fifth. All 600 stories pass with it, unchanged, on 0cad1818. They ended after the last changes to the core had been merged, and the
-simulator's seeds were run only with the earlier rule. So it is left as a patch. It changes the course of each seed in which one session pushes 32 times in a row.
+simulator's seeds were run only with the earlier rule. So it waited as a patch, and was merged unchanged before release 0.5.0. It changes the course of each seed in which one session pushes 32 times in a row.
 
 ## A judge that was too narrow
 

@@ -18,7 +18,6 @@ These patches hold code that was tried and not merged. Each applies to the code 
 | [4631-more-turns-for-an-idle-node](4631-more-turns-for-an-idle-node.patch) | [More turns for a node that is nearly idle (not merged)](../decisions/4631-more-turns-for-an-idle-node.md) |
 | [4741-no-rest-for-a-brisk-straggler](4741-no-rest-for-a-brisk-straggler.patch) | [Leaders rest when a zone returns (not merged)](../decisions/4741-rests-when-a-zone-returns.md) |
 | [4761-switches](4761-switches.patch) | [A thread takes a stripe through all the jobs](../decisions/4761-stripes-side-by-side.md) |
-| [4763-turns-for-a-lone-worker](4763-turns-for-a-lone-worker.patch) | [A lone worker gets more turns (not merged)](../decisions/4763-turns-for-a-lone-worker.md) |
 | [4780-checkpoints-out-of-slow-periods](4780-checkpoints-out-of-slow-periods.patch) | [The tail of acknowledgements on disk is the disk's](../measurements/4780-the-tail-on-disk.md) |
 | [4780-entries-ahead-of-the-sync](4780-entries-ahead-of-the-sync.patch) | [The tail of acknowledgements on disk is the disk's](../measurements/4780-the-tail-on-disk.md) |
 | [5021-roofline](5021-roofline.patch) | [The servers' roofline, and five redesigns that did not pay](../measurements/5021-the-roofline-and-redesigns-that-did-not-pay.md) |

@@ -36,7 +36,9 @@ mod splitting;
 mod trust;
 
 use embedps_protocol::peer::Lives;
-use embedps_protocol::{Address, Answer, Decline, History, Membership, Position, ReplicaId, ShardId};
+use embedps_protocol::{
+    Address, Answer, Command, Decline, History, Membership, Position, ReplicaId, ShardId,
+};
 
 use self::files::LogFate;
 pub(crate) use self::trust::FIRST_POSITION;
@@ -47,6 +49,7 @@ use crate::disk::{self, Meta, Origin, Ticket};
 use crate::elections::{Arrears, Detours, Elections, try_lane_to_leader};
 use crate::erasure::Proof;
 use crate::leader::Leader;
+use crate::link::Streak;
 use crate::machine::{Applied, Event, Host, Machine};
 use crate::push::Granted;
 use crate::read::Reads;
@@ -72,6 +75,7 @@ pub(crate) struct Replica {
     granted: Granted,
     /// Pushed to it as the leader, since the last announcement.
     pushed_rows: u64,
+    streak: Streak,
 
     checkpoints: Checkpoints,
     /// Why it may overwrite what the disk had of its shard. Without that it writes no checkpoint and no entry.
@@ -120,6 +124,7 @@ impl Replica {
             machine: Machine::new(shard),
             arrears: Arrears::default(),
             pushed_rows: 0,
+            streak: Streak::default(),
             peers,
             storage: Storage::new(shard, !cx.is_in_memory(shard)),
             reads: Reads::default(),
@@ -342,17 +347,26 @@ impl Replica {
             self.checkpoints.follow(&applied);
             let Applied { entry, outcome, event } = applied;
             match event {
-                Some(Event::Pushed { rows }) if self.is_leader() => self.pushed_rows += rows,
+                Some(Event::Pushed { rows }) => self.note_push(cx, &entry.command, rows),
                 Some(Event::NewMembers) => self.follow_members(cx),
                 Some(Event::NewLayouts(tables)) => self.follow_layouts(cx, &entry, &tables),
                 Some(Event::RevivedTable) => self.restart_transfers(cx),
                 Some(Event::NewRange { old }) => self.follow_range(cx, old),
                 Some(Event::Halt(loss)) => self.halt(cx, loss),
-                Some(Event::Pushed { .. }) | None => {}
+                None => {}
             }
             if let Some(leader) = &mut self.leader {
                 leader.handle_applied(&entry, outcome);
             }
+        }
+    }
+
+    fn note_push(&mut self, cx: &mut Context, command: &Command, rows: u64) {
+        self.pushed_rows += if self.is_leader() { rows } else { 0 };
+        if let Command::Push(tag) | Command::Write(tag, _) = command {
+            // A node without time to spare counts as shared.
+            let is_alone = self.streak.extend(tag.session) && !cx.delays.own().is_saturated;
+            cx.links.note_push(cx.env.now, is_alone);
         }
     }
 

@@ -37,6 +37,7 @@ use self::relayed_payloads::RelayedPayloads;
 pub(crate) use self::rounds::tick_of;
 pub(crate) use self::rounds::{Rounds, is_no_earlier};
 pub(crate) use self::strain::{Reading, STRAINED_PERCENT};
+pub(crate) use self::turns::Streak;
 use self::turns::Turns;
 use crate::Limits;
 
@@ -207,6 +208,11 @@ impl Links {
     /// Entries pay for turns, so that the rate is no limit on the bytes.
     pub(crate) fn count_logged(&mut self, bytes: usize) {
         self.logged_bytes += bytes;
+    }
+
+    /// A shard has applied a push. See [`turns`].
+    pub(crate) fn note_push(&mut self, now: Time, is_alone: bool) {
+        self.turns.note_push(now, is_alone);
     }
 
     /// For the next moment turns keep to no rate, because somebody waits for a chain of commits.

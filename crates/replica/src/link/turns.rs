@@ -3,26 +3,62 @@
 //! A *turn* is one sync, and then a frame to each peer that there is news for. Turns are limited by a rate with
 //! credit. So syncs and packets depend on time and not on the number of pushes, while a push to a quiet node
 //! waits for nothing.
+//!
+//! Waiting merges the pushes of different workers. A *lone* worker's push takes several turns and has nothing to be merged
+//! with, so the rate is then several times higher. That goes by who pushes and not by how much, which all replicas of a shard
+//! see alike. A node that looked busy only because it was catching up would be left behind by the others.
 
 use std::time::Duration;
 
-use embedps_protocol::Time;
+use embedps_protocol::{SessionId, Time};
 
 /// How many turns may follow each other at once, after a quiet time.
 const CREDIT_TURNS: u32 = 4;
+/// A lone worker gets so many turns for the price of one.
+const LONE_TURNS: u32 = 8;
+/// For so many periods, a push tells whether its worker is alone.
+const MEMORY_TURNS: u32 = 32;
+/// One of many workers may have all its unanswered pushes in a row, which are half as many by default.
+const LONE_PUSHES: u32 = 32;
+
+/// The last pushes that a replica has applied, as far as they are of one session.
+#[derive(Default)]
+pub(crate) struct Streak {
+    session: Option<SessionId>,
+    pushes: u32,
+}
+
+impl Streak {
+    /// Returns whether the session is alone on the shard.
+    pub(crate) fn extend(&mut self, session: SessionId) -> bool {
+        let is_same = self.session.replace(session) == Some(session);
+        self.pushes = if is_same { self.pushes.saturating_add(1) } else { 1 };
+        self.pushes > LONE_PUSHES
+    }
+}
 
 pub(crate) struct Turns {
     period: Duration,
     /// When the full burst of turns will be available again.
     whole_at: Time,
     rushed_until: Time,
+    /// A shard has lately had a push of a worker that is alone on it.
+    lone_until: Time,
+    /// Likewise of any other.
+    company_until: Time,
     /// While a turn is under way: when its frames leave, even if its sync has not finished.
     send_by: Option<Time>,
 }
 
 impl Turns {
     pub(crate) fn new(period: Duration) -> Self {
-        Self { period, whole_at: Time::default(), rushed_until: Time::default(), send_by: None }
+        let (whole_at, rushed_until, lone_until, company_until) = Default::default();
+        Self { period, whole_at, rushed_until, lone_until, company_until, send_by: None }
+    }
+
+    pub(crate) fn note_push(&mut self, now: Time, is_alone: bool) {
+        let until = if is_alone { &mut self.lone_until } else { &mut self.company_until };
+        *until = now + self.period * MEMORY_TURNS;
     }
 
     pub(crate) fn rush_until(&mut self, time: Time) {
@@ -39,7 +75,9 @@ impl Turns {
 
     /// A turn that comes before the rate allows it uses up the credit, but leaves no debt.
     pub(crate) fn begin(&mut self, now: Time, awaits_sync: bool) {
-        self.whole_at = (self.whole_at.max(now) + self.period).min(now + self.period * CREDIT_TURNS);
+        let is_lone = (self.company_until..self.lone_until).contains(&now);
+        let price = if is_lone { self.period / LONE_TURNS } else { self.period };
+        self.whole_at = (self.whole_at.max(now) + price).min(now + self.period * CREDIT_TURNS);
         // A slow disk must not hold up heartbeats.
         let send_by = if awaits_sync { now + self.period } else { now };
         self.send_by = Some(self.send_by.map_or(send_by, |earlier| earlier.min(send_by)));
@@ -79,6 +117,21 @@ mod tests {
             now
         });
         assert_eq!(times, [1000, 1000, 1000, 1000, 1015, 1030, 1045].map(at));
+    }
+
+    #[test]
+    fn only_a_worker_that_has_had_no_company_for_a_while_gets_a_higher_rate() {
+        let last_turn = |company_ms| {
+            let (mut turns, mut now) = (Turns::new(PERIOD), at(1000));
+            turns.note_push(at(company_ms), false);
+            turns.note_push(now, true);
+            for _ in 0..=24 {
+                now = turns.allowed_at(now);
+                turns.begin(now, false);
+            }
+            now
+        };
+        assert_eq!([500, 900].map(last_turn), [1000, 1315].map(at));
     }
 
     #[test]

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use embedps_sim::{Plan, World};
+use embedps_sim::{Plan, World, ms};
 
 use crate::tell;
 
@@ -54,4 +54,20 @@ fn packets_and_syncs_are_bounded_at_80_steps_a_second() {
 #[test]
 fn packets_and_syncs_are_bounded_at_800_steps_a_second() {
     tell(with_steps_per_s(800), |world| assert_each_second_at_most(world, 4000, 100));
+}
+
+#[test]
+fn a_lone_workers_pushes_wait_for_no_turn() {
+    tell(
+        |plan| (plan.workload.workers, plan.workload.step) = (1, ms(20)),
+        |world| {
+            world.run_for(Duration::from_secs(1));
+            let since = world.now();
+            world.run_for(Duration::from_secs(SECONDS));
+            let times = world.acknowledgements(0, since);
+            let median = times[times.len() / 2];
+            println!("a median of {median:?}");
+            assert!(median < ms(8));
+        },
+    );
 }

@@ -761,3 +761,5 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [4045: Two tests did not wait for their pause](4045-a-test-did-not-wait-for-its-pause.md)
 - [4046: A test's stolen connection ended by its silence](4046-a-stolen-connection-ended-by-its-silence.md)
 - [4047: A push of millions of empty sections unseats its leader](4047-a-push-of-empty-sections-unseats-its-leader.md)
+- [5031: A caller's first message is due in five seconds](5031-silent-callers-stayed-too-long.md)
+- [5032: A gradient's square overflowed, and its step had no bound](5032-a-square-overflowed.md)

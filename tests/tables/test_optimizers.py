@@ -262,6 +262,20 @@ def test_an_optimizer_that_cannot_work_is_refused(
         create(client, name, optimizer)
 
 
+@pytest.mark.filterwarnings("ignore::embedps.HugeGradient")
+@pytest.mark.parametrize("wire", ["float32", "bfloat16", "int8"])
+@pytest.mark.parametrize("kind", [embedps.Adagrad, embedps.RowwiseAdagrad, embedps.Adam, embedps.FTRL])
+def test_a_gradient_whose_square_overflows_moves_a_weight_by_the_rate(client, name, kind, wire):
+    table = client.table(name, 64, optimizer=kind(lr=0.1), init=embedps.Zeros(), wire=wire)
+    plain = client.table(f"{name}-sgd", 1, optimizer=embedps.SGD(lr=1.0), init=embedps.Zeros())
+    # The repeats of ID 4 overflow only as a sum.
+    ids, sizes = [1, 2, 3, *[4] * 4000], [1e15, 1e25, -3e38, *[1e16] * 4000]
+    gradients = np.float32(sizes)[:, None].repeat(64, axis=1)
+    client.push_many({table: (ids, gradients), plain: ([1], np.float32([[1e25]]))}).result()
+    np.testing.assert_allclose(table.pull([1, 2, 3, 4]).T, [[-0.1, -0.1, 0.1, -0.1]] * 64, rtol=0.02)
+    assert plain.pull([1]).item() == np.float32(-1e25)
+
+
 @pytest.mark.filterwarnings("error::embedps.HugeGradient")
 def test_a_gradient_that_freezes_a_row_is_reported_and_can_be_mended(
     client: embedps.Client, name: str

@@ -7,6 +7,7 @@ mod edit;
 mod join;
 mod layout;
 mod matrix;
+mod overflow;
 mod payload;
 mod pull;
 mod pulled;

@@ -97,7 +97,7 @@ impl PushPlan {
         let trained = tables.iter().zip(&layout.splits).filter(|(_, split)| !split.ids.is_empty());
         let (trained, largest) =
             (trained.map(|(table, _)| table.id).collect(), largest.into_iter().fold(0.0, f32::max));
-        Ok(Self { tables, trained, parts, largest, ..Self::empty(&layout.routing) })
+        Ok(Self { tables, trained, parts, largest, ..Self::empty(&layout.routing) }.without_overflow())
     }
 
     /// Makes it a writer's batch, which counts once on each shard. It goes to every shard, with rows or without, so that

@@ -82,7 +82,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [4631: More turns for a node that is nearly idle (not merged)](4631-more-turns-for-an-idle-node.md)
 - [4700: An overloaded set finishes steps before it begins new ones](4700-finish-steps-before-beginning-new-ones.md)
 - [4741: Leaders rest when a zone returns (not merged)](4741-rests-when-a-zone-returns.md)
-- [4763: A lone worker gets more turns (not merged)](4763-turns-for-a-lone-worker.md)
+- [4763: A lone worker gets more turns](4763-turns-for-a-lone-worker.md)
 
 ## Slow and stuck nodes
 
@@ -277,3 +277,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [4760: The benchmark reports a replica that falls behind](4760-a-replica-that-falls-behind.md)
 - [5010: Procedures in the guides, rare cases in the reference, and honest known issues](5010-the-manual-and-the-known-issues.md)
 - [5020: Guides say what to do, and the journal is sorted](5020-guides-and-journal-that-can-be-read.md)
+- [5030: A job that reads offsets goes back after `recover`](5030-offsets-after-recover.md)

@@ -23,7 +23,7 @@ None of these came from a crash in the middle of a call, which the authors had c
 Our first rule also passed over the step before a restart, since a partition may leave there. That missed a backup that was taken between two jobs. Now a partition that leaves looks like a gap, so a crash in that job's first step goes back needlessly.
 
 What is open has one cause: the log of offsets is searched for gaps, and a partition whose rows are all gone leaves none. A count of each step's partitions would not end it, since a backup can also bring back a stale plan.
-The fix to try is to record the shards' histories when a job starts, and to go back whenever one has changed beside half pushed batches. It would replace `has_gaps`, and needs those histories in Python.
+The fix to try is to record the shards' histories when a job starts, and to go back whenever one has changed beside half pushed batches. It would replace `has_gaps`, and needs those histories in Python. [5030](../decisions/5030-offsets-after-recover.md) has since done that.
 
 ## Options that we did not take
 

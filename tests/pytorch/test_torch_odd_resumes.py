@@ -110,11 +110,7 @@ def test_a_fork_has_a_table_that_was_added_since_the_checkpoint(life, name, tmp_
 
 @pytest.mark.parametrize(
     ("backup", "restart", "partitions"),
-    [
-        (2, 1, 20),
-        (2, 2, 1),
-        pytest.param(0, 0, 1, marks=pytest.mark.open_bug("`offsets` can miss samples after `recover`")),
-    ],
+    [(2, 1, 20), (2, 2, 1), (0, 0, 1)],
 )
 def test_offsets_that_a_shard_has_lost_take_the_job_back(
     start_cluster, life, tmp_path, backup, restart, partitions
@@ -160,3 +156,19 @@ def test_a_forks_checkpoints_hold_no_table_of_production(life, name, tmp_path):
             with pytest.raises(embedps.SnapshotError, match="of a fork"):
                 experiment.checkpoints.roll_back()
         job.assert_rows(range(4))
+
+
+def test_a_recovery_before_the_job_began_and_a_split_leave_its_rows(start_cluster, life, tmp_path):
+    cluster, ends = start_cluster(2, replicas=1), {0: 30, 1: 30}
+    with life(address=cluster.address, path=tmp_path) as job:
+        read(job, job.checkpoints.resume(), ends)
+    cluster.run("recover", "--force", "all", "--yes")
+    with life(address=cluster.address, path=tmp_path) as job:
+        assert job.checkpoints.resume() == 1
+        read(job, 1, ends, keys="a")
+    cluster.run("split", "--shards", str(2 * len(cluster.status()["shards"])))
+    with life(address=cluster.address, path=tmp_path) as job:
+        assert job.checkpoints.resume() == 1
+        for step in range(1, 9):
+            read(job, step, ends)
+        assert_each_once(job, ends)

@@ -15,8 +15,8 @@ mod report;
 mod socket;
 
 pub use self::core::{
-    CallId, Core, Output, Pace, Positions, Skip, SlowCall, Stats, TableCall, WriterCall, check_definition,
-    resolve,
+    CallId, Core, LogIndexes, Output, Pace, Positions, Skip, SlowCall, Stats, TableCall, WriterCall,
+    check_definition, is_recovered_between, resolve,
 };
 pub use embedps_net::Sources;
 pub use error::{Error, Outage, abridge};

@@ -125,7 +125,7 @@ impl Client {
         timeout: f64,
     ) -> PyResult<Vec<Option<Table>>> {
         let client = self.client.get()?;
-        block_on(py, client.tables(seconds(timeout)))?.map_err(exception)?;
+        block_on(py, client.refresh_tables(seconds(timeout)))?.map_err(exception)?;
         let map = client.map();
         let find = |(name, may_be_free): &(String, bool)| match embedps_client::resolve(&map.tables, name) {
             Err(embedps_client::Error::NoSuchTable(_)) if *may_be_free => Ok(None),
@@ -514,6 +514,20 @@ impl Client {
                 .collect()
         };
         Ok(writers.iter().map(|(name, positions)| (name.to_string(), named(positions))).collect())
+    }
+
+    fn log_indexes(&self, py: Python, writer: &str, timeout: f64) -> PyResult<embedps_client::LogIndexes> {
+        block_on(py, self.client.get()?.log_indexes(writer, seconds(timeout)))?.map_err(exception)
+    }
+
+    fn is_recovered_since(
+        &self,
+        py: Python,
+        earlier: embedps_client::LogIndexes,
+        writer: &str,
+        timeout: f64,
+    ) -> PyResult<bool> {
+        Ok(embedps_client::is_recovered_between(&earlier, &self.log_indexes(py, writer, timeout)?))
     }
 
     fn forget_writer(&self, py: Python, name: &str, timeout: f64) -> PyResult<()> {

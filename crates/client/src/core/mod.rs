@@ -44,6 +44,7 @@ pub use self::nodes::Pace;
 use self::pull::Pulls;
 use self::push::Pushes;
 use self::recoveries::Recoveries;
+pub use self::recoveries::{LogIndexes, is_recovered_between};
 pub use self::slow_calls::SlowCall;
 use self::tables::TableCalls;
 pub use self::tables::{TableCall, check_definition, resolve};
@@ -273,6 +274,11 @@ impl Core {
     /// Grows when a call about writers finds that a shard has been recovered since the last.
     pub(crate) fn recoveries(&self) -> u64 {
         self.recoveries.count
+    }
+
+    /// As the calls about writers have found them, or `None` if a shard has answered none.
+    pub(crate) fn log_indexes(&self) -> Option<LogIndexes> {
+        self.recoveries.log_indexes(&self.cx.routing().ranges)
     }
 
     /// Forgets a call. A push cannot be taken back.

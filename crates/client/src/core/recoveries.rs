@@ -2,7 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use embedps_protocol::{History, ShardId};
+use embedps_protocol::{History, Ranges, ShardId};
+
+/// By the first hash of each shard's range, an index that its log has reached.
+pub type LogIndexes = BTreeMap<u64, u64>;
+
+/// Whether `recover` has restarted a shard between two readings. A child is compared with its parent, and a missing reading counts as yes.
+pub fn is_recovered_between(earlier: &LogIndexes, later: &LogIndexes) -> bool {
+    later.iter().any(|(first, index)| {
+        let before = earlier.range(..=first).next_back();
+        before.is_none_or(|(_, before)| History::has_begun_between(*before, *index))
+    })
+}
 
 #[derive(Default)]
 pub(super) struct Recoveries {
@@ -17,6 +28,11 @@ impl Recoveries {
         let known = self.indexes.entry(shard).or_default();
         self.count += u64::from(History::has_begun_between(*known, index));
         *known = index.max(*known);
+    }
+
+    /// It is `None` until each shard has answered.
+    pub(super) fn log_indexes(&self, ranges: &Ranges) -> Option<LogIndexes> {
+        ranges.owners().map(|shard| Some((ranges.of(shard)?.first, *self.indexes.get(&shard)?))).collect()
     }
 }
 
@@ -35,5 +51,23 @@ mod tests {
             recoveries.count
         });
         assert_eq!(counts, [0, 0, 1, 1, 1]);
+    }
+
+    #[test]
+    fn readings_show_each_recovery_and_no_split() {
+        let read = |indexes: &[u64]| {
+            let mut recoveries = Recoveries::default();
+            (0..).zip(indexes).for_each(|(shard, index)| recoveries.hear(ShardId(shard), *index));
+            assert_eq!(recoveries.log_indexes(&Ranges::even(indexes.len() + 1)), None);
+            recoveries.log_indexes(&Ranges::even(indexes.len())).unwrap()
+        };
+        let once = History::after(HistoryId(1), 900, []).first_index;
+        let twice = History::after(HistoryId(2), once, []).first_index;
+        let earlier = read(&[5, once]);
+        assert!(!is_recovered_between(&earlier, &read(&[7, 1 << 32, once + 3, once + (1 << 32)])));
+        for later in [&[once, once][..], &[5, twice], &[7, once, once, once]] {
+            assert!(is_recovered_between(&earlier, &read(later)));
+        }
+        assert!(is_recovered_between(&LogIndexes::new(), &earlier));
     }
 }

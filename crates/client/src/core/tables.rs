@@ -31,6 +31,8 @@ pub enum TableCall {
     Open(String),
     /// Lists all tables.
     List,
+    /// Lists all tables for a worker that is about to open some. As with `Open`, a crowd may ask the catalog's followers.
+    Find,
     /// Frees a name that is reserved for a table which a restore has dropped, or which is outside the token's prefix.
     Release(String),
     /// Changes the learning rate, for all of this client's later pushes and soon for everyone's.
@@ -135,7 +137,7 @@ impl TableCalls {
         let is_unkeyed = matches!(&stage, Stage::Edit(it) if self.unkeyed_swaps.contains(&it.key));
         let level = if is_unkeyed { Level::FIRST } else { Level::THIRD };
         let spread = match what {
-            TableCall::Create(..) | TableCall::CreateMissing(_) | TableCall::Open(_) => {
+            TableCall::Create(..) | TableCall::CreateMissing(_) | TableCall::Open(_) | TableCall::Find => {
                 LookupBalancer::Untried
             }
             _ => LookupBalancer::Over,
@@ -326,7 +328,7 @@ impl Call {
             },
             TableCall::CreateMissing(tables) => self.create_missing(known(cx), tables),
             TableCall::Open(name) => Break(resolve(known(cx), name).map(|table| vec![table.clone()])),
-            TableCall::List => Break(Ok(known(cx).visible().cloned().collect())),
+            TableCall::List | TableCall::Find => Break(Ok(known(cx).visible().cloned().collect())),
             TableCall::Release(name) => Continue(Stage::Release(name.clone())),
             TableCall::SetRate(table, rate) => match present(cx, table) {
                 Ok(table)

@@ -260,6 +260,11 @@ impl Client {
         self.map().tables.present(table).cloned().ok_or_else(|| Error::TableDropped(table.name.clone()))
     }
 
+    /// Brings [the map](Self::map) up to every change of a table that has been acknowledged. A crowd shares the catalog's voters for it.
+    pub async fn refresh_tables(&self, timeout: Duration) -> Result<(), Error> {
+        self.ask_catalog(TableCall::Find, timeout).await.map(drop)
+    }
+
     /// All tables, oldest first.
     pub async fn tables(&self, timeout: Duration) -> Result<Vec<Table>, Error> {
         self.ask_catalog(TableCall::List, timeout).await

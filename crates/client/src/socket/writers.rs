@@ -10,7 +10,7 @@ use super::driver::Waiter;
 use super::edits::countdown;
 use super::failures::Callers;
 use super::{Ack, Client};
-use crate::{Error, Positions, PushPlan, Skip, TableCall, WriterCall};
+use crate::{Error, LogIndexes, Positions, PushPlan, Skip, TableCall, WriterCall};
 
 /// A caller that never waits for room would otherwise never get its first batch through.
 const MIN_JOIN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -93,6 +93,18 @@ impl Client {
     /// All names that some shard knows.
     pub async fn writers(&self, timeout: Duration) -> Result<Positions, Error> {
         self.ask_shards(WriterCall::List, timeout).await
+    }
+
+    /// A reading for [`crate::is_recovered_between`]. It asks each shard about this writer.
+    pub async fn log_indexes(&self, name: &str, timeout: Duration) -> Result<LogIndexes, Error> {
+        let left = countdown(timeout);
+        loop {
+            // A second round is for a shard that a split has opened meanwhile.
+            self.ask_shards(WriterCall::Look(name.into()), left()).await?;
+            if let Some(log_indexes) = self.driver().lock().core.log_indexes() {
+                return Ok(log_indexes);
+            }
+        }
     }
 
     /// Frees the name's room, and fences its process. Its batches would count again.

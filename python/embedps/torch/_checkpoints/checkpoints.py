@@ -20,7 +20,7 @@ from embedps.torch._checkpoints import forking
 from embedps.torch._checkpoints.going_back import go_back, read_dense, restore
 from embedps.torch._checkpoints.history import Checkpoint, Entry
 from embedps.torch._checkpoints.job import Folder, Job
-from embedps.torch._checkpoints.offsets import Offsets, Partition, has_gaps, start_at
+from embedps.torch._checkpoints.offsets import Offsets, Partition, start_at
 from embedps.torch._checkpoints.positions import Plan, Span
 from embedps.torch._checkpoints.state import DenseState
 from embedps.torch._ranks import Ranks
@@ -98,7 +98,7 @@ class Checkpoints:
         In an empty folder, this saves the model as it starts.
         """
         job, folder = self._begin(anew=True, keep=self._keep), self._folder
-        record = folder.record
+        record, log_indexes = folder.record, job.positions.log_indexes()
         if record.roll_back is not None:
             plan = Plan(record.entry(record.roll_back.target), None, "a roll-back had not been finished")
         else:
@@ -115,7 +115,8 @@ class Checkpoints:
         job.follow(())
         job.positions.begin(plan.span)
         head = None if plan.entry is None else plan.entry.name
-        folder.write(replace(folder.record.with_job(job.positions.writers, plan.span.start), head=head))
+        started = folder.record.with_job(job.positions.writers, plan.span.start)
+        folder.write(replace(started, log_indexes=log_indexes, head=head))
         self._note_start(job, plan.entry, plan.span)
         # A fork's own rates must outlive a roll-back.
         if plan.entry is None or (not record.has_run and plan.entry.tables != job.describe(job.names)):
@@ -135,10 +136,14 @@ class Checkpoints:
         if head is not None and record.prefix and not record.has_run and not replaced:
             return Plan(head, Span(head.position, head.position))
         plan = job.positions.plan(record, replaced, job.empty)
-        if plan.entry is not None and plan.span is not None and plan.span.start < plan.span.end:
-            since, ends = plan.span.start - 1, job.positions.ends()
-            if self._ranks.first(lambda: has_gaps(self._client, record.offsets, since, ends, self._timeout)):
-                return Plan(plan.entry, None, "the offsets of half pushed batches have been lost")
+        # A recovered shard has the ranges of its own batches, but nothing shows whether it lacks later ones.
+        is_half_pushed = plan.entry is not None and plan.span is not None and plan.span.start < plan.span.end
+        if (
+            is_half_pushed
+            and job.positions.is_recovered_since(record.log_indexes)
+            and job.describe([record.offsets])
+        ):
+            return Plan(plan.entry, None, "`recover` may have lost the offsets of half pushed batches")
         return plan
 
     def save(self, step: int, metadata: Any = None, *, wait: bool = True) -> bool:

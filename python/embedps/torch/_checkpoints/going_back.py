@@ -51,7 +51,7 @@ def _keep_addition(job: Job, folder: Folder, tables: list[str], keys: list[str])
 def go_back(job: Job, folder: Folder, entry: Entry) -> None:
     ranks = job.ranks
     ranks.together(lambda: _settle(job.client, job.timeout))
-    names = _choose(job, folder, entry)
+    names, log_indexes = _choose(job, folder, entry), job.positions.log_indexes()
     apply = read_dense(job, folder, entry)
     record, begun = folder.record, folder.record.roll_back
     sources: dict[str, list[str]] = {}
@@ -78,7 +78,8 @@ def go_back(job: Job, folder: Folder, entry: Entry) -> None:
     job.positions.begin(Span(entry.position, entry.position))
     # An operator's process need not have the job's names.
     writers = job.positions.writers or (entry.writers if record.has_run and record.writers else [])
-    folder.write(replace(folder.record.with_job(writers, entry.position), roll_back=None, head=entry.name))
+    record = folder.record.with_job(writers, entry.position)
+    folder.write(replace(record, log_indexes=log_indexes, roll_back=None, head=entry.name))
 
 
 def restore(folder: Folder, client: Client, timeout: float, objects: dict[str, Table]) -> None:

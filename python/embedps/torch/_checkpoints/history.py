@@ -97,7 +97,9 @@ class Record:
     # Those of the last job, and the position that they have all had.
     writers: Writers = field(default_factory=list)
     start: int = 0
-    # Those of the jobs before it, in case somebody restores their rows.
+    # Each shard's first hash and log index when it started, which tell whether one was recovered since.
+    log_indexes: list[list[int]] = field(default_factory=list)
+    # The writers of the jobs before it, in case somebody restores their rows.
     earlier_writers: list[Writers] = field(default_factory=list)
     # That of a fork's tables.
     prefix: str = ""

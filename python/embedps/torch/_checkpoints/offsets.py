@@ -60,23 +60,6 @@ def start_at(client: Client, name: str, span: Span, timeout: float) -> Replayed:
     return replayed
 
 
-def has_gaps(client: Client, name: str, since: int, ends: list[int], timeout: float) -> bool:
-    """Whether it lacks ranges of steps that some shards have had, as after `recover` from a backup.
-
-    Args:
-        since: A step whose ranges all shards have saved. A partition that has left since looks like a gap.
-        ends: By rank, one more than the last step that it has pushed.
-    """
-    for reads in _read_all(client, name, timeout).values():
-        log = [it for it in _log_of(reads) if it.rank < len(ends) and since <= it.step < ends[it.rank]]
-        if log and (
-            log[-1].step < ends[log[-1].rank] - 1
-            or not {it.serial for it in reads}.issuperset(range(log[0].serial, log[-1].serial))
-        ):
-            return True
-    return False
-
-
 def _read_all(client: Client, name: str, timeout: float) -> dict[int, list[_Read]]:
     """By the ID of a partition's first row, and in no order."""
     table, cursor = client.tables(timeout).get(name), None

@@ -182,7 +182,7 @@ class Positions:
         ranks.together(lambda: self._client.flush(self._timeout))
         if not self.writers:
             return step
-        end = max(self.ends())
+        end = max(ranks.gather(ranks.together(lambda: max(self._own_ends().values()))))
         reached = max(ranks.gather(max(self._batches.reached(it.name) for it in self._tables)))
         if end > reached:
             return None
@@ -191,9 +191,18 @@ class Positions:
         ranks.together(lambda: self._level(position))
         return position
 
-    def ends(self) -> list[int]:
-        """By rank, one more than the last of its batches that any shard has."""
-        return self._ranks.gather(self._ranks.together(lambda: max(self._own_ends().values())))
+    def log_indexes(self) -> list[list[int]]:
+        """A reading for `is_recovered_since`. A job without writers has no use for one."""
+        if not self.writers:
+            return []
+        native = self._client._connection.native
+        found = self._ranks.first(lambda: native.log_indexes(self.writers[0], self._timeout))
+        return [list(it) for it in found.items()]
+
+    def is_recovered_since(self, log_indexes: list[list[int]]) -> bool:
+        """Whether `embedps recover` has restarted any shard since that reading."""
+        native, earlier = self._client._connection.native, {it[0]: it[1] for it in log_indexes}
+        return self._ranks.first(lambda: native.is_recovered_since(earlier, self.writers[0], self._timeout))
 
     def _own_ends(self) -> dict[str, int]:
         return self._ends(self.writers[self._ranks.own], self._tables)

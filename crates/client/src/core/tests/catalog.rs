@@ -238,12 +238,16 @@ fn a_drop_whose_second_copy_is_refused_fails_only_if_the_first_has_done_nothing(
 
 /// Each client of a crowd has heard from `b` alone.
 fn open_in_crowd() -> (Story, Sent) {
+    ask_in_crowd(TableCall::Open("t1".into()))
+}
+
+fn ask_in_crowd(call: TableCall) -> (Story, Sent) {
     let mut story = Story::new(1, Limits::default());
     story.clients = 3000;
     story.wait_ms(1);
     let news = Response { clients: 3000, ..Response::bare(0, Ok(Answer::Done)) };
     story.core.handle_response(story.now, &"b".into(), news);
-    story.core.table(story.now, TableCall::Open("t1".into()), FOREVER);
+    story.core.table(story.now, call, FOREVER);
     story.settle();
     let [look] = story.expect();
     assert!(look.0 == "b".into() && matches!(look.1.op, Op::FreshWorkerMap { .. }));
@@ -252,9 +256,11 @@ fn open_in_crowd() -> (Story, Sent) {
 
 #[test]
 fn a_crowd_opens_its_tables_at_the_catalogs_followers() {
-    let (mut story, look) = open_in_crowd();
-    story.reply(&look, Ok(story.whole_map()));
-    assert_eq!((story.tables(), story.take().len()), (Ok(vec![table(1, 1)]), 0));
+    for call in [TableCall::Open("t1".into()), TableCall::Find] {
+        let (mut story, look) = ask_in_crowd(call);
+        story.reply(&look, Ok(story.whole_map()));
+        assert_eq!((story.tables(), story.take().len()), (Ok(vec![table(1, 1)]), 0));
+    }
 }
 
 #[test]

@@ -1,0 +1,21 @@
+# 5030: A job that reads offsets goes back after `recover`
+
+**Problem.** `Checkpoints.offsets` logs each step's ranges in a table. A shard that is recovered from a backup loses its part of that log, while the other shards keep the batches that were made from it.
+A replay then cuts those batches differently, so samples are missed or counted twice. [4880](../reviews/4880-breaking-backups-and-checkpoints.md) searched the log for gaps, but a partition whose ranges are all gone leaves none.
+
+| Option | Verdict |
+|---|---|
+| Search for gaps | It was built, and missed that case. It also took a partition that had left for a gap. It is deleted. |
+| A row for each rank and step that counts its partitions | Not built. A backup can bring back a stale plan together with its count. |
+| Write each range to every shard | Not built. It is exact, but costs a row for each shard and partition in every step. |
+| Go back after every `recover` | Not built. If all shards are at one batch, each has the ranges of all batches, since a range is saved before its batch is pushed. |
+| Go back if a shard was recovered since the job began, batches are half pushed, and the job has a log of offsets | **Chosen.** |
+
+**How a recovery shows.** `recover` starts a shard's log at least 2^40 beyond its last index, and a split's child starts only 2^32 beyond its parent's.
+The answers about writers already carry the index, so the protocol is unchanged. A job records each range's index in its folder when it starts, and a resume looks for a leap.
+We had planned to record the shards' histories, but the map can show a new one late, and would need a rule for children.
+
+**A wrong first try.** We first recorded the index divided by 2^39, and expected that only a recovery would change it. But `recover --force all` leaps by the time of day,
+and on the day of the test that ended so near a multiple of 2^39 that every child passed it. A test of a split after a recovery caught that. Comparing the indexes has no such edge.
+
+**The price.** A recovery that lost nothing looks the same, so the job then repeats the steps since its checkpoint needlessly. Each sample still counts once.

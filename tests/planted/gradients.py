@@ -8,7 +8,11 @@ BUGS = [
     Bug(
         "every-step-is-plain",
         "The step of a wrapper pushes before it has clipped.",
-        [Edit(f"{TORCH}/_steps.py", "if not is_plain and optimizer not in declared", "@ and False")],
+        [
+            Edit(f"{TORCH}/_steps.py", "if not is_plain and optimizer not in declared", "@ and False"),
+            # Or the watch over a declared step would refuse the clipping.
+            Edit(f"{TORCH}/_steps.py", "is_declared=not is_plain", "is_declared=optimizer in declared"),
+        ],
         PythonTest(
             "tests/pytorch/test_torch_optimizers.py",
             "test_a_step_around_another_clips_the_rows",

@@ -12,6 +12,7 @@ import signal
 import sys
 import time
 import traceback
+from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 
@@ -101,9 +102,16 @@ class Job:
         self.record.fact([86], is_right, f"the dense layers are of step {dense}, and not of {loaded}")
         self.record.note("life", who=self.name, life=life, world=world, start=start, went_back=goes_back)
         self.sign(life).touch()
-        for step in itertools.count(start):
+
+        def load(step: int) -> dict[int, range]:
+            """Its size is left to chance, so that only `offsets` can make a batch the same again."""
             available = dict.fromkeys(range(rank, PARTITIONS, world), range(end or self.arrived()))
-            ranges = checkpoints.offsets(step, available, most=MOST * (50 if end else 1))
+            return checkpoints.offsets(step, available, most=random.randint(1, MOST * (50 if end else 1)))
+
+        loaded_ahead = deque(map(load, range(start, start + random.choice([0, 0, 3]))))
+        for step in itertools.count(start):
+            loaded_ahead.append(load(step + len(loaded_ahead)))
+            ranges = loaded_ahead.popleft()
             optimizer.zero_grad()
             model(np.concatenate([ids_of(*it) for it in ranges.items()])).backward()
             with client.batch(step):
@@ -150,7 +158,7 @@ class Job:
         self.record.fact([86], is_sound, f"{what} ended with {codes}, and {len(children)} still ran")
         for child in random.sample(children, len(children)):
             os.kill(child, signal.SIGKILL)
-            time.sleep(random.choice([0, 0, 0.1]))
+            time.sleep(random.choice([0, 0.2]))
         for child in children:
             os.waitpid(child, 0)
 

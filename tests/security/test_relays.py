@@ -21,19 +21,27 @@ def as_level_1(greeting: bytes) -> bytes:
     return greeting[:NEWEST] + b"\1\0" + greeting[NEWEST + 2 :]
 
 
-@pytest.mark.parametrize("trick", ["a forged route", "an old node", "an old node and an old caller"])
-def test_a_proof_that_is_passed_on_admits_nobody(cluster: Cluster, trick: str) -> None:
+def test_a_proof_that_is_passed_on_admits_nobody(cluster: Cluster) -> None:
     with ThreadPoolExecutor(1) as pool, socket.create_server(("127.0.0.1", 0)) as server:
         server.settimeout(PATIENCE_S)
         pool.submit(embedps.connect, f"127.0.0.1:{server.getsockname()[1]}", 10)
         with server.accept()[0] as caller, cluster.nodes[0].dial() as node:
-            hello, is_old_caller = hear_hello(caller), "old caller" in trick
-            node.sendall(as_level_1(hello) if is_old_caller else hello)
-            greeting = receive(node, OPENING_BYTES)
-            caller.sendall(as_level_1(greeting) if "old node" in trick else greeting + route_of(caller))
-            proof = receive(caller, 32 if "old node" in trick else 33)[-32:]
-            node.sendall(proof if is_old_caller else b"\0" + proof)
+            node.sendall(hear_hello(caller))
+            caller.sendall(receive(node, OPENING_BYTES) + route_of(caller))
+            proof = receive(caller, 33)[-32:]
+            node.sendall(b"\0" + proof)
             assert len(proof) == 32 and receive(node, 65)[-32:] == bytes(32), "the relay is admitted"
+
+
+def test_a_node_of_release_0_3_0_gets_no_proof_since_that_would_cover_no_route(cluster: Cluster) -> None:
+    with ThreadPoolExecutor(1) as pool, socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(PATIENCE_S)
+        connecting = pool.submit(embedps.connect, f"127.0.0.1:{server.getsockname()[1]}", PATIENCE_S)
+        with server.accept()[0] as caller:
+            caller.sendall(as_level_1(hear_hello(caller)[:OPENING_BYTES]))
+            assert receive(caller, 1) == b""
+        with pytest.raises(embedps.Error, match=r"release 0\.3\.0.*0\.4\.0.*embedps upgrade finalize"):
+            connecting.result(PATIENCE_S)
 
 
 def test_a_forwarded_port_works_and_shows_neither_names_nor_rows(start_cluster: StartCluster) -> None:

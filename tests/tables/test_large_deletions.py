@@ -52,14 +52,14 @@ def test_so_is_one_that_is_many_times_the_largest_push(start_cluster: StartClust
 
 
 @pytest.mark.isolated
-def test_during_an_upgrade_only_one_beyond_the_largest_push_is_refused(
+def test_at_level_1_a_large_one_deletes_nothing_and_names_the_upgrade_step(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
     folders = at_ports(TRAINED, unpack("level-1", tmp_path))
     cluster = start_cluster(init_arguments=None, prepare=folders, serve_arguments=LEAST_MEMORY)
     assert cluster.wait_healthy()["level"] == 1
     with connected(cluster) as client:
-        table, large, huge = client.table("t", 1), np.arange(600_000), np.arange(2_000_000)
+        table, huge = client.table("t", 1), np.arange(2_000_000)
 
         def delete_huge() -> BaseException | None:
             error = table.delete(huge, PATIENCE_S).exception(PATIENCE_S)
@@ -68,10 +68,7 @@ def test_during_an_upgrade_only_one_beyond_the_largest_push_is_refused(
 
         # The sample's map has the memory limits of the nodes that wrote it.
         eventually(lambda: "upgrade finalize" in str(delete_huge()), "the client to know the new limit")
-        count(table, large[::1000])
-        deletion = table.delete(large, PATIENCE_S)
-        count(table, large[:7]).result(PATIENCE_S)
-        deletion.result(PATIENCE_S)
+        count(table, huge[:7]).result(PATIENCE_S)
         assert "split the call" in str(delete_huge())
         assert table.stats(PATIENCE_S)["rows"] == 7
 

@@ -188,17 +188,21 @@ def test_the_followers_copies_and_records(start_cluster: StartCluster, sample: P
 
 @pytest.mark.isolated
 @pytest.mark.parametrize("sample", ["level-1"], indirect=True)
-def test_names_are_swapped_before_and_after_the_upgrade_is_finalized(
+def test_a_swap_and_a_drop_wait_for_the_upgrade_of_level_1_to_be_finalized(
     start_cluster: StartCluster, sample: Path
 ) -> None:
+    """Its catalog could tell neither from a repeat."""
     cluster = open_folders(start_cluster, sample, TRAINED, 3)
     with cluster.connect() as client:
         names = [client.table(f"swapped-{dim}", dim).name for dim in (1, 2)]
-        client.rename_table(*names, swap=True)
-        assert [client.table(name).dim for name in names] == [2, 1]
+        for change in (lambda: client.rename_table(*names, swap=True), lambda: client.drop_table(names[0])):
+            with pytest.raises((ValueError, embedps.Error), match=r"is at level 1.*embedps upgrade finalize"):
+                change()
+        assert [client.table(name).dim for name in names] == [1, 2]
         eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
         client.rename_table(*names, swap=True)
-        assert [client.table(name).dim for name in names] == [1, 2]
+        assert [client.table(name).dim for name in names] == [2, 1]
+        client.drop_table(names[0])
 
 
 @pytest.mark.isolated
@@ -221,7 +225,7 @@ def test_loaded_tables_and_writers_go_on_once_the_upgrade_is_finalized(
 
 
 @pytest.mark.isolated
-@pytest.mark.parametrize("sample", ["level-1", "level-2"], indirect=True)
+@pytest.mark.parametrize("sample", ["level-2"], indirect=True)
 def test_tables_are_created_and_changed_before_the_upgrade_is_finalized(
     start_cluster: StartCluster, sample: Path
 ) -> None:

@@ -197,7 +197,7 @@ impl Feed {
                                 feeds[0].0.turn_to(&node, shard, &voters);
                                 missed.insert(node.clone());
                             }
-                            // A node of level 1 answers only the first.
+                            // A node answers only as many queries as fit.
                             Ok(Ok(Answer::Changes { pages, .. }))
                                 if (1..feeds.len()).contains(&pages.len()) =>
                             {

@@ -260,7 +260,7 @@ async fn enter(
         (Greetings::call(&mut stream, purpose, secret, ours).await?, stream)
     } else {
         let greetings = Greetings::call(&mut stream, purpose, secret, ours).await?;
-        let route = if greetings.know_routes() { Route::choose(&mut stream).await? } else { Route::UNKNOWN };
+        let route = Route::choose(&mut stream).await?;
         if !credentials.trusts(secret) && !route.ends_at_own_user(&stream)? {
             return Err(Error::WrongSecret);
         }
@@ -294,9 +294,7 @@ pub async fn accept(
             // Each of the node's two turns is one packet. Closing the socket sends what is held back too.
             cork(&stream, true);
             let greetings = in_time(HANDSHAKE_TIMEOUT, Greetings::answer(&mut stream, ours)).await?;
-            let route =
-                if greetings.know_routes() { Route::offer(&mut stream).await? } else { Route::UNKNOWN };
-            cork(&stream, false);
+            let route = Route::offer(&mut stream).await?;
             if let Route::Direct(binding) = route {
                 cork(&stream, true);
                 let (purpose, pass) = greetings.check(&mut stream, held.secrets(), &binding).await?;

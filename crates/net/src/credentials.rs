@@ -49,8 +49,6 @@ pub(crate) struct Held {
 pub struct Pass {
     /// What its caller may do.
     pub access: Access,
-    /// What the other side said of its levels.
-    pub offer: LevelOffer,
     pub(crate) terms: Terms,
     /// As our own side holds it.
     pub(crate) secret: Secret,

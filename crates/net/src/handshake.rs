@@ -12,7 +12,7 @@
 //! TLS or to the [route](crate::route) from being relayed. The caller proves first, so a stranger who calls gets nothing to
 //! guess the secret against. Every read is small, so a stranger cannot make a node allocate. The magic and
 //! the version keep their place in every release. The levels are judged only after the proofs, which cover them, so
-//! nobody on the way can talk two sides down to an older one.
+//! nobody on the way can talk two sides down to an older one. Only release 0.3.0 is refused sooner, since its proofs cover no route.
 
 use embedps_protocol::peer::Lane;
 use embedps_protocol::{Access, Level, LevelOffer, Levels, Role, WIRE_VERSION};
@@ -26,6 +26,9 @@ use crate::{Error, Pass, Terms, tls};
 const MAGIC: [u8; 8] = *b"embedps\0";
 /// In place of the magic, from a node that takes only TLS.
 pub(crate) const USE_TLS: [u8; 8] = *b"embedps\x01";
+/// What release 0.3.0 is told in place of the wire version. It shows no text of ours, but gives up at once on another version,
+/// and asks its user to run the nodes' release.
+const REFUSED_VERSION: u32 = WIRE_VERSION + 1;
 /// What is read and dropped of a caller who has been turned away.
 const PARTING_BYTES: u64 = 4096;
 
@@ -73,6 +76,9 @@ impl Versions {
         let level = |nth: usize| Level(u16::from_le_bytes(rest[NONCE_BYTES..].as_chunks().0[nth]));
         let levels = |nth| Levels { oldest: level(nth), newest: level(nth + 1) };
         let offer = LevelOffer { speaks: levels(0), active: Some(level(2)).filter(|it| it.0 > 0) };
+        if offer.speaks.newest < Level::SECOND {
+            return Err(Error::TooOld);
+        }
         Ok((
             Self { levels: offer, of_workers: levels(3) },
             [&MAGIC[..], &WIRE_VERSION.to_le_bytes(), &rest].concat(),
@@ -131,6 +137,10 @@ impl Greetings {
                 turn_away(stream, &greeting).await;
                 return Err(error);
             }
+            Err(Error::TooOld) => {
+                turn_away(stream, &[&MAGIC[..], &REFUSED_VERSION.to_le_bytes()].concat()).await;
+                return Err(Error::TooOld);
+            }
             other => other?,
         };
         let fields @ [claim, length @ ..]: [u8; 3] = read(stream).await?;
@@ -142,11 +152,6 @@ impl Greetings {
             ([&start, &fields[..], text].concat(), str::from_utf8(text).map_err(|_| Error::Stranger)?);
         write(stream, &greeting).await?;
         Ok(Self { hello, greeting, ours, theirs, purpose, role, terms: text.into() })
-    }
-
-    /// Whether both sides compare their [routes](crate::route). A relay that makes either seem older fails the proofs.
-    pub(crate) fn know_routes(&self) -> bool {
-        self.ours.levels.speaks.newest.min(self.theirs.levels.speaks.newest) >= Level::SECOND
     }
 
     /// Follows [`Self::call`].
@@ -199,7 +204,7 @@ impl Greetings {
 
 fn pass(role: Role, terms: Terms, theirs: Versions, secret: &Secret) -> Pass {
     let access = Access { role, prefix: terms.prefix.clone(), levels: theirs.levels.speaks };
-    Pass { access, offer: theirs.levels, terms, secret: secret.clone() }
+    Pass { access, terms, secret: secret.clone() }
 }
 
 /// Says why, and waits for the caller to hang up: closing with bytes unread would reset the connection, and

@@ -87,6 +87,11 @@ pub enum Error {
     )]
     WrongVersion { theirs: u32 },
     #[error(
+        "the other side runs release 0.3.0, which is too old for this one; first upgrade the nodes and the workers to \
+         0.4.0, and run `embedps upgrade finalize`"
+    )]
+    TooOld,
+    #[error(
         "the two sides have different secrets; set EMBEDPS_TOKEN or EMBEDPS_TOKEN_FILE to the \
          cluster's secret, or to a token made from it. A node that was given no secret admits only the user \
          who started it. If it runs with --insecure, set EMBEDPS_INSECURE=1"
@@ -143,6 +148,7 @@ impl Error {
                 self,
                 Self::Stranger
                     | Self::WrongVersion { .. }
+                    | Self::TooOld
                     | Self::WrongSecret
                     | Self::Unreplaced(_)
                     | Self::Expired

@@ -29,9 +29,6 @@ pub(crate) enum Route {
 }
 
 impl Route {
-    /// With a program of level 1, whose proofs cover nothing of the connection.
-    pub(crate) const UNKNOWN: Self = Self::Direct(Vec::new());
-
     /// The caller's side.
     pub(crate) async fn choose(stream: &mut TcpStream) -> Result<Self, Error> {
         let (ours, mut theirs) = (digest(stream.local_addr()?, stream.peer_addr()?), [0; 32]);
@@ -46,8 +43,7 @@ impl Route {
 
     /// Behind the user's own forwarder there may be anybody.
     pub(crate) fn ends_at_own_user(&self, stream: &TcpStream) -> Result<bool, Error> {
-        let is_direct = matches!(self, Self::Direct(binding) if !binding.is_empty());
-        Ok(is_direct && is_own_user(stream.peer_addr()?, stream.local_addr()?))
+        Ok(matches!(self, Self::Direct(_)) && is_own_user(stream.peer_addr()?, stream.local_addr()?))
     }
 
     /// The node's side.

@@ -44,22 +44,21 @@ impl KeyedEdit {
         Change::EditTable { id: self.id, version: self.version, edit: self.edit.clone() }
     }
 
-    /// The request for a catalog of this level. Level 2 checks no partner, and remembers only the keys of swaps. Level 1 has no keys.
+    /// The request for a catalog of this level. Level 2 checks no partner, and remembers only the keys of swaps.
     pub fn request(&self, level: Level) -> Op {
         let Self { key, since, id, version, .. } = *self;
         match self.edit.clone() {
             _ if level >= Level::THIRD => Op::KeyedEdit(self.clone().into()),
-            TableEdit::SwapWith(name) if level == Level::SECOND => {
+            TableEdit::SwapWith(name) => {
                 Op::EditTable { id, version, edit: TableEdit::KeyedSwap { name, key, since } }
             }
-            TableEdit::Drop if level == Level::FIRST => Op::DropTable { id },
             edit => Op::EditTable { id, version, edit },
         }
     }
 
     /// Whether that request has the key.
     pub fn has_key_at(&self, level: Level) -> bool {
-        level >= if self.edit.is_swap() { Level::SECOND } else { Level::THIRD }
+        level >= Level::THIRD || self.edit.is_swap()
     }
 }
 

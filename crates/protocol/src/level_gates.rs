@@ -4,8 +4,8 @@
 //! its level is active.
 //!
 //! Level 2 adds splits, the [second layout](Layout::Second), tables with [bfloat16 state](StateStorage), [`TableEdit::Drop`],
-//! [`TableEdit::KeyedSwap`], [tombstones](crate::Tombstones), and [`Op::DiskSize`]. A worker of level 1 is told that every table's
-//! state is float32, which is the form in which it gets and gives state anyway.
+//! [`TableEdit::KeyedSwap`], [tombstones](crate::Tombstones), and [`Op::DiskSize`]. No program of level 1 is admitted,
+//! but a cluster that has opened folders of that level stays at it until its upgrade is finalized.
 //!
 //! Level 3 adds [`Op::KeyedEdit`], [`Op::CreateTables`], [`Op::FreshWorkerMap`], [`RestoreStep::Replace`], and a definition's
 //! [unaltered settings](TableSpec::unaltered). Earlier programs and levels get definitions without those.
@@ -15,9 +15,7 @@ use std::sync::Arc;
 use embedps_table::{StateStorage, Table, TableEdit, TableSpec};
 
 use crate::layout::Layout;
-use crate::{
-    Address, Answer, Change, CutFate, Decline, Level, Levels, Op, Order, Refusal, RestoreStep, WriterOp,
-};
+use crate::{Address, Answer, Change, Decline, Level, Levels, Op, Order, Refusal, RestoreStep, WriterOp};
 
 impl Level {
     /// The least that has tables with all these definitions.
@@ -37,17 +35,15 @@ impl Level {
 
     /// The answer to a request of this level that comes too early. `fact` says how that shows.
     pub fn refuse(self, fact: &str) -> Answer {
-        let (what, release) =
-            if self == Self::SECOND { ("a split or bfloat16 state", "0.4.0") } else { ("this", "0.5.0") };
         Answer::Refused(Refusal::Invalid(format!(
-            "{what} needs level {self}, and {fact}; restart all nodes with release {release} or later, and run \
+            "this needs level {self}, and {fact}; restart all nodes with release 0.5.0 or later, and run \
              `embedps upgrade finalize`"
         )))
     }
 }
 
 impl Refusal {
-    /// Whether it comes from [`Level::refuse`]. It has no variant of its own, since programs of level 1 must read it.
+    /// Whether it comes from [`Level::refuse`]. It has no variant of its own, since earlier programs must read it.
     pub fn is_for_level(&self) -> bool {
         matches!(self, Self::Invalid(why) if why.ends_with("`embedps upgrade finalize`"))
     }
@@ -127,15 +123,11 @@ impl WriterOp {
 }
 
 impl Op {
-    /// Makes it one that a node of these levels can decode. Any node may answer a read of several tables for the first alone.
+    /// Makes it one that a node of these levels can decode.
     pub fn adapt_to(&mut self, levels: Levels) {
         self.adapt_to_level(levels.newest);
-        match self {
-            Self::InspectAncestry if levels.newest < Level::THIRD => *self = Self::Inspect,
-            _ if levels.newest >= Level::SECOND => {}
-            Self::Scan { then, .. } => then.clear(),
-            Self::Changes { queries, .. } => queries.truncate(1),
-            _ => {}
+        if matches!(self, Self::InspectAncestry) && levels.newest < Level::THIRD {
+            *self = Self::Inspect;
         }
     }
 
@@ -186,14 +178,8 @@ impl Op {
 impl Decline {
     /// Makes it one that a worker of these levels can decode.
     pub fn adapt_to(&mut self, levels: Levels) {
-        match self {
-            Self::LoadMissing if levels.newest < Level::THIRD => *self = Self::Behind,
-            _ if levels.newest >= Level::SECOND => {}
-            Self::WrongEpoch(said) => said.heir = None,
-            Self::NoCut(fate @ (CutFate::SlowDisk | CutFate::FullDisk | CutFate::BadDisk)) => {
-                *fate = CutFate::OutOfRoom
-            }
-            _ => {}
+        if matches!(self, Self::LoadMissing) && levels.newest < Level::THIRD {
+            *self = Self::Behind;
         }
     }
 
@@ -203,7 +189,6 @@ impl Decline {
 }
 
 impl Answer {
-    /// No program of level 1 gets a report once level 2 is active, or asks for the changes of several tables.
     pub(crate) fn layout(&self) -> Layout {
         match self {
             Self::Changes { pages, .. } => Layout::second_if(pages.len() != 1),
@@ -219,25 +204,13 @@ impl Answer {
 
     /// Makes it one that a worker of these levels can decode.
     pub fn adapt_to(&mut self, levels: Levels) {
-        if let Self::Writers(page) | Self::CutWriters(page) = self
-            && levels.newest < Level::THIRD
-        {
-            page.id = 0;
-        }
-        let hide = |table: &mut Table| {
-            table.spec.coarsen_marks();
-            if levels.newest < Level::SECOND {
-                table.spec.state = StateStorage::Float32;
-            }
-        };
         match self {
-            Self::Table { table, .. } if levels.newest < Level::THIRD => hide(table),
+            _ if levels.newest >= Level::THIRD => {}
+            Self::Writers(page) | Self::CutWriters(page) => page.id = 0,
+            Self::Table { table, .. } => table.spec.coarsen_marks(),
             Self::WorkerMap(update) if Level::of_tables(&update.tables.tables) > levels.newest => {
-                Arc::make_mut(update).tables.tables.iter_mut().for_each(hide);
+                Arc::make_mut(update).tables.tables.iter_mut().for_each(|table| table.spec.coarsen_marks());
             }
-            _ if levels.newest >= Level::SECOND => {}
-            Self::Writers(page) | Self::CutWriters(page) => page.births.clear(),
-            Self::Edited { .. } => *self = Self::Done,
             _ => {}
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use embedps_protocol::*;
-use embedps_table::{Init, Optimizer, Rate, StateStorage, Table, TableId, TableSet, TableSpec, batch};
+use embedps_table::{Init, Optimizer, Rate, Table, TableId, TableSet, TableSpec, batch};
 
 const SPEC: TableSpec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
 const OWN: TableId = TableId(1);
@@ -156,22 +156,6 @@ fn a_program_of_another_level_works_but_does_not_operate() {
 }
 
 #[test]
-fn a_worker_of_level_1_is_told_of_a_table_with_bfloat16_state_as_if_that_were_float32() {
-    let answers = |state| {
-        let mut map = ClusterMap::clone(&map());
-        map.tables.tables[0].spec.state = state;
-        let table = Answer::Table { table: map.tables.tables[0].clone().into(), tables_version: 1 };
-        [table, Answer::WorkerMap(WorkerMapUpdate::whole(&map).into())]
-    };
-    for (newest, state) in [(1, StateStorage::Float32), (2, StateStorage::Bfloat16)] {
-        let access = Access { role: Role::Train, prefix: None, levels: Levels::new(1, newest) };
-        let mut told = answers(StateStorage::Bfloat16);
-        told.iter_mut().for_each(|answer| access.fit(answer, Some(&map())));
-        assert_eq!(told, answers(state));
-    }
-}
-
-#[test]
 fn a_node_bars_no_table_by_an_older_map_than_the_senders() {
     for version in [9, 10] {
         for id in [OWN, FOREIGN] {
@@ -185,25 +169,5 @@ fn a_node_bars_no_table_by_an_older_map_than_the_senders() {
                 assert_eq!(admit(&mut op) == Break(Err(Decline::Behind)), (version, id) == (10, FOREIGN));
             }
         }
-    }
-}
-
-#[test]
-fn a_program_of_level_1_copies_no_table_after_a_split() {
-    let (shard, mut split) = (ShardId(0), ClusterMap::clone(&map()));
-    split.shards.push(split.shards[0].clone());
-    let from = embedps_table::Cursor { table: OWN, hash: 0 };
-    for (mut op, copies) in [
-        (Op::Scan { shard, claims: [].into(), from, then: Vec::new(), cut: None }, true),
-        (Op::Changes { shard, claims: [].into(), queries: Vec::new() }, true),
-        (Op::Cut { shard, step: CutStep::Advance { key: KEY, to: from } }, true),
-        (Op::OpenSession { shard, key: KEY }, false),
-    ] {
-        let mut may = |newest, map| {
-            let access = Access { role: Role::Owner, prefix: None, levels: Levels::new(1, newest) };
-            access.admit(&mut op, || Some(map)).is_continue()
-        };
-        assert!(may(1, map()) && may(2, split.clone().into()));
-        assert_eq!(may(1, split.clone().into()), !copies);
     }
 }

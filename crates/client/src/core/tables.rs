@@ -6,7 +6,7 @@
 mod copies;
 mod spread;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 
@@ -94,8 +94,6 @@ pub(super) struct TableCalls {
     calls: BTreeMap<CallId, Call>,
     /// The versions for which a call has sent a change and then given up. It can still happen until the table has a later one.
     in_doubt: BTreeMap<TableId, u64>,
-    /// The keys of the swaps that were sent to a catalog of level 1. It could not tell a repeat with the key that they were made.
-    unkeyed_swaps: BTreeSet<u64>,
 }
 
 enum Stage {
@@ -122,7 +120,7 @@ struct Call {
     spread: LookupBalancer,
     /// Of the last change that it has sent.
     copies: Copies,
-    /// That of its requests. It falls each time that the cluster refuses one for its level.
+    /// That of its requests. It falls to level 2 if the cluster refuses one for its level.
     level: Level,
     /// That of the tables once the last one that it has created by itself existed.
     created_version: u64,
@@ -134,8 +132,7 @@ impl TableCalls {
         let stage =
             if let TableCall::Edit(_, edit) = &what { Stage::Edit(edit.clone()) } else { Stage::Look };
         let copies = Copies::new(known(cx).version);
-        let is_unkeyed = matches!(&stage, Stage::Edit(it) if self.unkeyed_swaps.contains(&it.key));
-        let level = if is_unkeyed { Level::FIRST } else { Level::THIRD };
+        let level = Level::THIRD;
         let spread = match what {
             TableCall::Create(..) | TableCall::CreateMissing(_) | TableCall::Open(_) | TableCall::Find => {
                 LookupBalancer::Untried
@@ -246,11 +243,9 @@ impl TableCalls {
                 call.decide(cx, &self.in_doubt)
             }
             (Stage::Edit(edit), Ok(Answer::Refused(it)))
-                if it.is_for_level() && call.level > Level::FIRST =>
+                if it.is_for_level() && call.level > Level::SECOND =>
             {
-                call.level = Level(call.level.0 - 1);
-                self.unkeyed_swaps
-                    .extend((edit.edit.is_swap() && !edit.has_key_at(call.level)).then_some(edit.key));
+                call.level = Level::SECOND;
                 Continue(Stage::Edit(edit.clone()))
             }
             (_, Ok(Answer::Refused(refusal))) => Break(Err(Error::Refused(refusal))),
@@ -304,7 +299,7 @@ impl Call {
                 }
             }
             // A rival's swap shows too, and only the answer to a request with the key tells the two apart.
-            _ if keyed.edit.is_swap() && keyed.has_key_at(self.level) => self.copies.fate(None, false),
+            _ if keyed.edit.is_swap() => self.copies.fate(None, false),
             _ => self.copies.fate(now.as_ref().map(|it| it.version), shows),
         };
         match fate {

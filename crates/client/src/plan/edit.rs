@@ -2,7 +2,7 @@
 
 use bytemuck::cast_slice;
 use embedps_protocol::codec::MAX_PACKED_BYTES;
-use embedps_protocol::{Level, LevelOffer, ShardId, WorkerMap};
+use embedps_protocol::{ShardId, WorkerMap};
 use embedps_table::batch::{self, Action, HEADER_BYTES, Section};
 use embedps_table::{Table, TableId, TableSpec, USE_FLOATS};
 
@@ -117,19 +117,10 @@ impl PushPlan {
         })
     }
 
-    /// Packs the parts of a deletion that have a better chance so, in a cluster whose nodes make this `offer`.
-    pub(crate) fn pack_deletion(&mut self, map: &WorkerMap, offer: LevelOffer) {
-        if offer.speaks.newest < Level::SECOND {
-            return;
-        }
+    /// Packs the parts of a deletion that have a better chance so.
+    pub(crate) fn pack_deletion(&mut self, map: &WorkerMap) {
         for (shard, part) in &mut self.parts {
-            let location = &map.shards[shard.0 as usize];
-            let max_plain_bytes = match offer.active {
-                // A larger one would be refused anyway, and the upgrade may have been finalized since the offer.
-                Some(Level::FIRST) => map.max_part_bytes(location),
-                _ => map.small_part_bytes(location),
-            };
-            if part.len() as u64 > max_plain_bytes
+            if part.len() as u64 > map.small_part_bytes(&map.shards[shard.0 as usize])
                 && let Some(packed) = pack(&part.to_bytes())
             {
                 *part = Payload::Own(packed.into());

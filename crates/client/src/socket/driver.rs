@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use embedps_net::{Callee, Connection, Credentials, Landing, Outbox};
 use embedps_protocol::{
-    Address, Answer, ClusterId, Identity, Level, LevelOffer, Levels, Request, Response, Time, WorkerMap,
+    Address, Answer, ClusterId, Identity, Level, Levels, Request, Response, Time, WorkerMap,
 };
 use embedps_table::Table;
 use futures_util::FutureExt;
@@ -63,8 +63,6 @@ pub(super) struct State {
     pub doubts_wires: bool,
     /// Goes on asking for the wires, after no node has answered in time.
     pub wires_call: Option<CallId>,
-    /// Of the handshakes that have shown the highest active level, the last. A worker's map does not tell the level.
-    pub level_offer: LevelOffer,
     /// What the pushes that were given up had waited for, until that is reported.
     abandoned: Vec<Outage>,
     seeds: BTreeSet<Address>,
@@ -125,12 +123,9 @@ impl State {
         }
     }
 
-    pub(super) fn hear_levels(&mut self, offer: LevelOffer) {
-        if offer.speaks.newest < Level::THIRD {
+    pub(super) fn hear_levels(&mut self, levels: Levels) {
+        if levels.newest < Level::THIRD {
             self.core.note_older_node();
-        }
-        if offer.active >= self.level_offer.active {
-            self.level_offer = offer;
         }
     }
 
@@ -252,7 +247,6 @@ impl Driver {
             heard_at: Instant::now(),
             doubts_wires: false,
             wires_call: None,
-            level_offer: LevelOffer::OURS,
             abandoned: Vec::new(),
             links: QuickMap::default(),
             tasks: Vec::new(),
@@ -422,7 +416,7 @@ impl Driver {
 
     fn carry_out(self: &Arc<Self>, state: &mut State, output: Output, filled: &mut Vec<(Address, Outbox)>) {
         match output {
-            Output::Send(node, request) if request.op.level() > Level::FIRST => {
+            Output::Send(node, request) if request.op.level() > Level::SECOND => {
                 self.outbox(state, node.clone());
                 state.links[&node].held.push(request);
                 state.links[&node].holds.notify_one();

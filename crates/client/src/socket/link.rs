@@ -33,7 +33,7 @@ pub(super) async fn run(driver: Arc<Driver>, node: Address, outbox: Outbox, hold
         let made = driver.names.connect_worker(&node, callee, &driver.credentials).await;
         let error = match made.and_then(|connection| driver.link_made(&node, connection)) {
             Ok(Connection { reader, mut writer, pass, .. }) => {
-                driver.lock().hear_levels(pass.offer);
+                driver.lock().hear_levels(pass.access.levels);
                 let releasing = async {
                     loop {
                         driver.release_held(&node, pass.access.levels);

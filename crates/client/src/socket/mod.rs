@@ -313,12 +313,11 @@ impl Client {
         Ok(self.push(plan, Skip::Nothing, Skip::Nothing, timeout).await?.0)
     }
 
-    /// As [`PushPlan::edit`], with a large deletion in the form that suits the cluster's level.
+    /// As [`PushPlan::edit`], with a large deletion packed.
     pub fn plan_edit(&self, table: &Table, ids: &[u64], edit: Edit) -> Result<PushPlan, Error> {
         let map = self.map();
-        let offer = self.driver().lock().level_offer;
         let mut plan = PushPlan::edit(&map, table, ids, edit)?;
-        plan.pack_deletion(&map, offer);
+        plan.pack_deletion(&map);
         Ok(plan)
     }
 

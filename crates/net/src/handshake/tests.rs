@@ -117,7 +117,7 @@ async fn a_later_level_turns_an_old_node_down_but_no_old_worker() {
 async fn levels_that_are_changed_on_the_way_fail_the_proofs() {
     async fn pass_on<const N: usize>(from: &mut DuplexStream, to: &mut DuplexStream, flipped: Option<usize>) {
         let mut bytes: [u8; N] = read(from).await.unwrap();
-        flipped.into_iter().for_each(|at| bytes[at] ^= 2);
+        flipped.into_iter().for_each(|at| bytes[at] ^= 4);
         write(to, &bytes).await.unwrap();
     }
     let node = [Secret::new("sesame")];
@@ -166,15 +166,28 @@ async fn another_version_is_told_ours() {
 }
 
 #[tokio::test]
+async fn release_0_3_0_is_refused_before_any_proof() {
+    let old = Versions { levels: LevelOffer { speaks: Levels::new(1, 1), active: None }, ..OURS };
+    let (secret, (mut a, mut b)) = (Secret::new("sesame"), duplex(1024));
+    let caller = async move { call(&mut a, Purpose::Client, &secret, old, b"").await };
+    let met = tokio::join!(caller, answer(&mut b, &[], OURS, b""));
+    assert!(matches!(met, (Err(Error::WrongVersion { theirs: REFUSED_VERSION }), Err(Error::TooOld))));
+
+    let (mut a, mut b) = duplex(1024);
+    write(&mut b, &old.greeting()).await.unwrap();
+    assert!(matches!(Greetings::call(&mut a, PEER, &Secret::new("sesame"), OURS).await, Err(Error::TooOld)));
+}
+
+#[tokio::test]
 async fn a_browser_is_a_stranger() {
     let (mut a, mut b) = duplex(1024);
     write(&mut a, b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
     assert!(matches!(answer(&mut b, &[], OURS, b"").await, Err(Error::Stranger)));
 }
 
-/// Its bytes are spelled out, so this fails if a node would turn away a worker of release 0.3.0, or a token that it has issued.
+/// Its bytes are spelled out, so this fails if a node would turn away a worker of release 0.4.0, or a token that it has issued.
 #[tokio::test]
-async fn a_worker_of_level_1_is_admitted() {
+async fn a_worker_of_level_2_is_admitted() {
     let terms = "-p6164732e-e99999999999";
     let issued =
         ["embedps-train-678daedab94172616ee4c6a87ce273b8f442637d327987eabace3feb71cfc6d5", terms].concat();
@@ -186,7 +199,7 @@ async fn a_worker_of_level_1_is_admitted() {
     );
     let preamble = b"embedps\0\x09\0\0\0";
     let hello =
-        [&preamble[..], &[7; 32], &[1, 0, 1, 0, 0, 0, 1, 0, 1, 0], &[4, 23, 0], terms.as_bytes()].concat();
+        [&preamble[..], &[7; 32], &[1, 0, 2, 0, 0, 0, 1, 0, 1, 0], &[4, 23, 0], terms.as_bytes()].concat();
     let (mut a, mut b) = duplex(1024);
     let worker = async {
         write(&mut a, &hello).await.unwrap();

@@ -17,7 +17,7 @@ use std::sync::Arc;
 pub use self::prefix::Prefix;
 pub use self::role::Role;
 pub use self::team::Team;
-use crate::{Answer, ClusterMap, Decline, Level, Levels, Op, Refusal};
+use crate::{Answer, ClusterMap, Decline, Levels, Op, Refusal};
 
 /// A request goes on, or gets this result at once.
 pub type Admission = ControlFlow<Result<Answer, Decline>>;
@@ -58,10 +58,7 @@ impl Access {
                 Op::MAX_SECTIONS
             ));
         }
-        // Release 0.3.0 takes a shard's number for a fixed range, so after a split its copies would silently lack rows.
-        let needs_first_ranges = !self.levels.contains(Level::SECOND)
-            && matches!(op, Op::Scan { .. } | Op::Changes { .. } | Op::Cut { .. });
-        if self.prefix.is_none() && !op.follows_level() && !needs_first_ranges {
+        if self.prefix.is_none() && !op.follows_level() {
             return Continue(());
         }
         match (map(), &self.prefix) {
@@ -69,8 +66,6 @@ impl Access {
                 "the cluster is at level {}, and this program speaks level {}; use the release that the nodes run",
                 map.level, self.levels
             )),
-            (Some(map), _) if needs_first_ranges && map.shards.len() != map.settings.shards as usize => refuse(
-                "the cluster's shards have been split, so this program cannot read whole tables; use the release that the nodes run".into()),
             (Some(map), Some(prefix)) => prefix.confine(op, &map.tables),
             (None, Some(_)) => Break(Err(Decline::Uninitialized)),
             (_, None) => Continue(()),

@@ -437,25 +437,17 @@ fn a_client_that_only_pushes_finds_the_successor_of_a_busy_leader_that_died() {
 
 #[test]
 fn a_deletion_of_any_size_is_one_part_and_is_packed_only_where_that_can_help() {
-    use embedps_protocol::{Level, LevelOffer, Levels};
-
     let mut story = Story::new(1, Limits::default());
     let small = embedps_protocol::NodeInfo::new(String::new(), 32 << 20);
     story.map.nodes.extend(NODES.map(|node| (node.into(), small.clone())));
     let map = story.routes();
-    let bytes_per_id = |newest, active: Option<u16>| {
-        let offer = LevelOffer { speaks: Levels::new(1, newest), active: active.map(Level) };
-        // What a full node takes, what only one with room takes, and what none takes.
-        [160_000, 168_000, 700_000].map(|count| {
-            let ids = Vec::from_iter((0..count).rev());
-            let mut plan = PushPlan::edit(&map, &table(1, 1), &ids, crate::Edit::Delete).unwrap();
-            plan.pack_deletion(&map, offer);
-            let [(_, part)] = &plan.parts[..] else { panic!("it is in pieces") };
-            (part.len() - embedps_table::batch::HEADER_BYTES) as f64 / count as f64
-        })
-    };
-    assert_eq!(bytes_per_id(2, Some(2)), [8.0, 1.0, 1.0]);
-    assert_eq!(bytes_per_id(2, None), [8.0, 1.0, 1.0], "a client that connected before `init`");
-    assert_eq!(bytes_per_id(2, Some(1)), [8.0, 8.0, 1.0]);
-    assert_eq!([bytes_per_id(1, Some(1)), bytes_per_id(1, None)], [[8.0; 3]; 2]);
+    // What a full node takes, what only one with room takes, and what none takes.
+    let bytes_per_id = [160_000, 168_000, 700_000].map(|count| {
+        let ids = Vec::from_iter((0..count).rev());
+        let mut plan = PushPlan::edit(&map, &table(1, 1), &ids, crate::Edit::Delete).unwrap();
+        plan.pack_deletion(&map);
+        let [(_, part)] = &plan.parts[..] else { panic!("it is in pieces") };
+        (part.len() - embedps_table::batch::HEADER_BYTES) as f64 / count as f64
+    });
+    assert_eq!(bytes_per_id, [8.0, 1.0, 1.0]);
 }

@@ -17,8 +17,8 @@ use super::frozen;
 use crate::dice::Dice;
 use crate::forge::forge;
 
-/// A later level is not released yet, so it may still gain variants.
-const NEWEST_FROZEN: Level = Level::SECOND;
+/// That of the last release. A later one may still gain variants.
+const NEWEST_FROZEN: Level = Level::THIRD;
 const TRIES_TO_CHECK: u64 = 5_000;
 const TRIES_TO_FREEZE: u64 = 200_000;
 

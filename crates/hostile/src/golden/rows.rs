@@ -3,7 +3,7 @@
 use embedps_protocol::{Level, routing_hash};
 use embedps_table::batch::{self, Action};
 use embedps_table::{
-    Admission, Capacity, Cursor, Eviction, Init, Optimizer, Portion, Rows, ShrinkStep, Shrinking,
+    Admission, Capacity, Cursor, Doubt, Eviction, Init, Optimizer, Portion, Rows, ShrinkStep, Shrinking,
     StateStorage, Storage, Sweep, Table, TableChanges, TableId, TableSet, TableSpec, USE_FLOATS, Wire, mix,
 };
 
@@ -159,6 +159,21 @@ fn replay_second_level(mut rows: Rows, table: Table) -> Vec<String> {
     outcomes
 }
 
+/// The outcomes of a table that is parked while its rows would expire, that is adopted, and whose ID a rival then takes.
+fn replay_third_level(mut rows: Rows, table: Table) -> Vec<String> {
+    let define = |version, table, dropped| TableChanges { version, defined: vec![table], dropped };
+    rows.change_tables_sparing(83, &define(3, table.in_doubt(Doubt::Parked), Vec::new()));
+    rows.sweep(84, &Sweep { age_s: 500, part: 0, parts: 1 });
+    let parked = outcome(&rows, 84);
+    rows.change_tables_sparing(85, &define(4, table.clone(), Vec::new()));
+    rows.apply(86, &push(86, &table.spec));
+    let adopted = outcome(&rows, 86);
+    let spec = TableSpec { dim: 5, ..table.spec };
+    rows.change_tables_sparing(87, &define(5, Table { spec, ..table }, vec![TABLE]));
+    rows.apply(88, &push(88, &spec));
+    vec![parked, adopted, outcome(&rows, 88)]
+}
+
 #[test]
 fn a_log_leaves_the_same_rows_on_the_same_shards() {
     let mut now = format!("routing: {:016x?}\n", [0, 1, u64::MAX].map(|id| routing_hash(7, id)));
@@ -177,6 +192,15 @@ fn a_log_leaves_the_same_bfloat16_state_and_the_same_rows_after_a_split() {
         lines + &format!("{name}, later: {}\n", replay_second_level(rows, table).join(", "))
     });
     check(Level::SECOND, lines.collect());
+}
+
+#[test]
+fn a_log_leaves_the_same_rows_of_a_table_in_doubt() {
+    let lines = specs().into_iter().map(|(name, spec)| {
+        let (_, rows, table) = replay(&name, spec);
+        format!("{name}, in doubt: {}\n", replay_third_level(rows, table).join(", "))
+    });
+    check(Level::THIRD, lines.collect());
 }
 
 fn check(level: Level, now: String) {

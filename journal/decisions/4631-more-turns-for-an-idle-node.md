@@ -1,5 +1,7 @@
 # 4631: More turns for a node that is nearly idle (not merged)
 
+> **Superseded** by [4763](4763-turns-for-a-lone-worker.md), whose rule for a lone worker was merged.
+
 ## The problem
 
 One worker that pushes every 20 ms waits 24 ms for each acknowledgement, and one that pushes every 103 ms waits 3. A node earns a turn every 15 ms and saves four, and a push takes about three of each node's.

@@ -79,7 +79,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [4500: A node grants whole steps, within one window](4500-grants-for-a-node.md)
 - [4520: Pulls wait in line, and a job's start costs half the handshakes](4520-admission-of-pulls.md)
 - [4601: Ticks crowded out the inputs of a node with many replicas](4601-ticks-crowded-out-the-inputs.md)
-- [4631: More turns for a node that is nearly idle (not merged)](4631-more-turns-for-an-idle-node.md)
+- [4631: More turns for a node that is nearly idle (not merged)](4631-more-turns-for-an-idle-node.md) (superseded)
 - [4700: An overloaded set finishes steps before it begins new ones](4700-finish-steps-before-beginning-new-ones.md)
 - [4741: Leaders rest when a zone returns (not merged)](4741-rests-when-a-zone-returns.md)
 - [4763: A lone worker gets more turns](4763-turns-for-a-lone-worker.md)

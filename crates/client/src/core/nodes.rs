@@ -18,7 +18,7 @@ use crate::QuickMap;
 
 /// A node's slowness is forgotten at this pace, so that one that is avoided gets another chance.
 const SLOWNESS_HALF_LIFE: Duration = Duration::from_secs(1);
-/// A node that declines a pull counts as at least so many times as slow as usual, and so is avoided for a second or two.
+/// A node that declines a pull counts as at least this many times as slow as usual, and so is avoided for a second or two.
 const DECLINE_SLOWNESS: f64 = 8.0;
 
 #[derive(Default)]
@@ -51,14 +51,14 @@ struct Node {
     connection: u32,
     /// Tasks have avoided it, and must be told when it is back.
     missed: bool,
-    /// Of messages, each of which may hold several parts.
+    /// How many messages with pulls are unanswered. Each may hold several parts.
     pulls_in_flight: u32,
     /// How much longer than usual its pulls took, less one, and when that was.
     slowness: (f64, Time),
     pace: Pace,
 }
 
-/// For the numbers of probes, which wrap round.
+/// Compares the numbers of two probes, which wrap around.
 pub(super) fn is_at_or_after(number: Attempt, other: Attempt) -> bool {
     number.wrapping_sub(other) as i16 >= 0
 }
@@ -107,7 +107,7 @@ impl Nodes {
         }
     }
 
-    /// Says whether any task has been waiting for this.
+    /// Notes that the node has been heard from. Returns whether any task was waiting for that.
     pub(super) fn heard(&mut self, now: Time, address: &Address) -> bool {
         let node = self.node(address);
         node.heard_at = now;
@@ -124,12 +124,12 @@ impl Nodes {
         self.get(address).map_or(0, |node| node.connection)
     }
 
-    /// Whether it owes the answer to a probe.
+    /// Whether the node has been probed, and not heard from since.
     pub(super) fn is_doubted(&self, address: &Address) -> bool {
         self.get(address).is_some_and(|node| node.probed_since.is_some())
     }
 
-    /// Whether any probe is unanswered, though it may have been heard from since.
+    /// Whether any probe of the node is unanswered, even if the node has been heard from since.
     pub(super) fn owes_answer(&self, address: &Address) -> bool {
         self.get(address).is_some_and(Node::owes_answer)
     }
@@ -165,7 +165,7 @@ impl Nodes {
         self.node(address).pace.hedged += 1;
     }
 
-    /// Of the nodes that have been asked for rows, the slowest first.
+    /// The speed of each node that has been asked for rows, the slowest first.
     pub(super) fn paces(&self) -> Vec<(Address, Pace)> {
         let asked = self.known.iter().filter(|(_, node)| node.pace != Pace::default());
         let mut paces: Vec<_> = asked.map(|(address, node)| (address.clone(), node.pace)).collect();

@@ -39,13 +39,13 @@ use crate::{Error, Outage, PullPlan, Pulled};
 
 /// A node hangs up on a read token that sends much more than this at once.
 const MAX_KEY_BYTES: usize = MAX_READ_REQUEST_BYTES / 2;
-/// Keys that take no more than a packet's headers need no trial.
+/// Keys up to this size are sent whole even as a trial, since they take no more than a packet's headers.
 const MAX_TRIAL_BYTES: usize = 128;
-/// The copies of a part whose answers are still accepted.
+/// How many copies of a part may be out, and still have their answers accepted.
 const MAX_COPIES: usize = 8;
-/// A part is taken for lost when its node has had so many times as long as it needs to answer a probe.
+/// A part is taken for lost when its node has had this many times as long as it needs to answer a probe.
 const SILENCES_UNTIL_LOST: u32 = 8;
-/// So a crowd's first pull still has time to go round a node that hangs.
+/// A crowd's first pull waits for a lull of at most this fraction of its timeout, so it still has time to avoid a node that hangs.
 const START_LULLS_PER_TIMEOUT: u32 = 5;
 
 const UNVERIFIED: &str = "it has changed its leader too often since this client's last push to tell whether it still \
@@ -71,9 +71,10 @@ struct Call {
     tables: Arc<[Table]>,
     serials: Vec<u64>,
     pulled: Pulled,
-    /// Hundreds of answers queue for the client's own core. None is late while the others still come in.
+    /// When the call's parts start to count as late. Hundreds of answers may queue for the client's own core, so none is late while
+    /// others still arrive.
     lull_at: Time,
-    /// How long after an answer that is.
+    /// How long after the last answer `lull_at` lies.
     lull: Duration,
     /// When it last got rows. A timeout that nobody has chosen begins anew then, since the client itself may be slow to read.
     served_at: Time,
@@ -89,7 +90,7 @@ struct Part {
     /// The hashes that it stands for, if it is a piece of one of the plan's parts.
     piece: Option<HashRange>,
     all_keys: Bytes,
-    /// Those of the present slice.
+    /// The keys of the present slice.
     keys: Bytes,
     answer_bytes: usize,
     slices: Slices,
@@ -100,7 +101,7 @@ struct Part {
     skip: Skip,
     /// The answers that travel with this one, itself included. They are late or in time together.
     message_bytes: usize,
-    /// It is the last of those, and stands for them all in what is measured.
+    /// Whether this is the last part of its message, and so stands for all of them in the measured latency.
     is_timed: bool,
     /// Among equally quick nodes, all parts of a call take the same next.
     rotation: usize,
@@ -112,9 +113,9 @@ struct Part {
     copies: Vec<SentCopy>,
     first_asked: Option<Address>,
     attempts: Attempt,
-    /// A copy has been declined since the last was sent, so the next is no bet.
+    /// A copy has been declined since the last was sent, so the next is no hedge.
     is_answered: bool,
-    /// Until then no copy joins those that are out.
+    /// No further copy is hedged before this time.
     hedged_until: Time,
     /// A node has said that it had queued a copy.
     is_told: bool,
@@ -225,7 +226,7 @@ impl Pulls {
         self.record(cx, Some(call), |_| {});
     }
 
-    /// Most pulls end before any part needs looking at, so until then they have one timer for all.
+    /// Most pulls end before any part needs attention, so until then all parts of a call share one timer.
     pub(super) fn drive_call(&mut self, cx: &mut Context, call: CallId) -> Option<Time> {
         let serials = self.calls.get(&call)?.serials.iter();
         serials.filter(|it| self.parts.contains_key(it)).for_each(|serial| cx.wake(Task::Pull(*serial)));
@@ -332,7 +333,8 @@ impl Pulls {
                     for copy in &part.copies[..=at] {
                         cx.nodes.pull_took(cx.now, &copy.node, cx.now - copy.at, usual);
                     }
-                    // A node says soon that it has a line. If the wait there counted, a node that has stopped would be found out late.
+                    // A node says promptly that it has queued a pull. If the wait in its line counted as latency, a node that has
+                    // stopped would be found out late.
                     if !part.is_told {
                         self.latency.record(part.message_bytes, cx.now - part.copies[at].at);
                     }
@@ -487,7 +489,7 @@ fn first_key(keys: &Bytes) -> Bytes {
     batch::sections(keys).flatten().find_map(cut).map_or_else(|| keys.clone(), Bytes::from)
 }
 
-/// Members that owe the answer to a probe are passed over, and probed again if it is time.
+/// Chooses the entry nodes for a pull. Members that owe the answer to a probe are passed over, and probed again if that is due.
 fn entry_nodes(cx: &mut Context, plan: &PullPlan) -> Vec<Message> {
     let (parts, mut doubted) = (plan.parts.iter().map(|(shard, _, bytes)| (*shard, *bytes)), Vec::new());
     let messages = cx.entries.for_pull(parts, |shard, node| {
@@ -590,7 +592,7 @@ impl Part {
         }
     }
 
-    /// It does not depend on what else is under way, so the parts of one message stay together.
+    /// The node that should answer soonest. The choice ignores what else is under way, so the parts of one message stay together.
     fn quickest(&self, cx: &Context, mut nodes: Vec<Address>) -> Option<Address> {
         nodes.sort_unstable();
         let first = self.rotation.checked_rem(nodes.len())?;

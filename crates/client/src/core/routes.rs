@@ -20,7 +20,7 @@ use crate::Outage;
 
 /// The declines remembered for a shard: more than it has members.
 const MAX_DECLINES: usize = 8;
-/// The longest pause between questions about a leader that is connected, in [`crate::Limits::max_backoff`].
+/// The longest pause between questions about a leader that is connected, as a multiple of [`crate::Limits::max_backoff`].
 const MAX_SEARCH_BACKOFFS: u32 = 4;
 /// For how long a member is avoided on the word of one acknowledgement. In a crowd, a step may take minutes.
 const AVOIDANCE: Duration = Duration::from_secs(300);
@@ -40,7 +40,7 @@ pub(super) struct Route {
     named_by: Option<(Address, Time)>,
     /// Since when that leader is known to be out of reach.
     lost_since: Option<Time>,
-    /// The last from each node, oldest first.
+    /// The last decline from each node, oldest first.
     declines: Vec<(Address, Time, Decline)>,
     /// The member that the last acknowledgement called too slow for pulls, and when.
     avoided: Option<(Address, Time)>,

@@ -17,16 +17,16 @@ use embedps_replica::{BegunJob, RowJob, RowResult, RowWorker};
 
 use crate::intake::Permit;
 
-/// Enough for each visit to have many, and few enough to look through for each.
+/// The most jobs that run at once: enough that each visit of a stripe serves many, and few enough to scan for each visit.
 const MAX_BEGUN_JOBS: usize = 32;
-/// Some 16,000 rows of 64 floats, which take a millisecond or two.
+/// A batch of this size is a long job: some 16,000 rows of 64 floats, which take a millisecond or two.
 const LONG_BATCH_BYTES: usize = 4 << 20;
 const LONG_KEYS_BYTES: usize = 128 << 10;
 /// Pushes begin in one step while they have no more than this together, and so take a small part of a turn.
 const MAX_STEP_BYTES: usize = 256 << 10;
-/// A stripe is taken through jobs of so many bytes in one step.
+/// One step takes a stripe through jobs of at most this many bytes.
 const MAX_VISIT_BYTES: usize = 4 << 20;
-/// A line is behind if pushes of so many bytes wait, or pulls of as many rows. It is more than a node hands a shard that has
+/// The queue is behind if this many bytes of pushes wait, or pulls of as many rows. It is more than a node hands a shard that has
 /// two of its threads, since sockets keep the second busy.
 const BEHIND_BYTES: usize = 5 << 19;
 /// Any job takes about as long as a push of this size.
@@ -34,26 +34,26 @@ const MIN_JOB_BYTES: usize = 8 << 10;
 
 pub(super) struct JobQueue {
     waiting: VecDeque<RowJob>,
-    /// Away while a job begins.
+    /// `None` while a thread uses it to begin a job.
     worker: Option<Box<RowWorker>>,
     begun: VecDeque<RunningJob>,
     /// A bit for each stripe that a thread is in.
     taken: u32,
     /// Whether pushes and pulls visit stripes.
     is_shared: bool,
-    /// How many jobs have left the line, and so the number of the first in `begun`.
+    /// How many jobs have left the queue, and so the number of the first in `begun`.
     finished: u64,
-    /// Each with the number of jobs that must have left before it does.
+    /// Intake permits, each with the number of jobs that must have left the queue before it is released.
     places: VecDeque<(u64, Permit)>,
-    /// Those of the read tokens' jobs that wait.
+    /// The tickets of the read tokens' jobs that wait.
     readers_tickets: BTreeSet<Ticket>,
 }
 
 pub(super) struct RunningJob {
     job: Job,
-    /// A bit for each stripe that it is not through with.
+    /// A bit for each stripe that the job has yet to finish.
     stripes: u32,
-    /// Those of them that it may visit now.
+    /// Those of its stripes that the job may visit now.
     open: u32,
     /// About what a visit of all takes, as the bytes of a push.
     bytes: usize,
@@ -139,20 +139,20 @@ impl JobQueue {
         }
     }
 
-    /// Until the jobs that are now in line have left it.
+    /// Holds the permit until the jobs that are now in the queue have left it.
     pub(super) fn keep(&mut self, place: Permit) {
         if self.len() > 0 {
             self.places.push_back((self.finished + self.len() as u64, place));
         }
     }
 
-    /// If the line is empty, one job may be run without it. The worker comes back in a [`Done::Began`] with no jobs.
+    /// If the queue is empty, one job may be run outside it. The worker comes back in a [`Done::Began`] with no jobs.
     pub(super) fn lend_worker(&mut self) -> Option<Box<RowWorker>> {
         let is_empty = self.len() == 0;
         self.worker.take_if(|_| is_empty)
     }
 
-    /// For a read token's job that is about to be handed in.
+    /// Marks the job with this ticket, which is about to be handed in, as a read token's.
     pub(super) fn note_reader(&mut self, ticket: Ticket) {
         self.readers_tickets.insert(ticket);
     }
@@ -185,7 +185,7 @@ impl JobQueue {
         self.waiting.len() + usize::from(self.worker.is_none()) + self.begun.len()
     }
 
-    /// Offers it a further thread, and says whether it takes that.
+    /// Offers the queue a further thread, and returns whether it takes that.
     pub(super) fn share(&mut self) -> bool {
         let mut bytes = 0;
         let is_behind = |job: &RowJob| {
@@ -203,7 +203,7 @@ impl JobQueue {
 
     /// Jobs begin first, so that each visit has many.
     pub(super) fn poll_step(&mut self) -> Option<Step> {
-        // Behind a large cut, the line is sure to fall behind.
+        // Behind a large cut, the queue is sure to fall behind.
         self.is_shared |= matches!(self.waiting.front(), Some(cut @ RowJob::Cut { .. }) if cut.may_overlap());
         if self.may_begin() { self.begin() } else { self.free_stripe().map(|stripe| self.visit(stripe)) }
     }
@@ -217,7 +217,7 @@ impl JobQueue {
             && self.waiting.front().is_some_and(may_follow)
     }
 
-    /// The one that the oldest job waits for.
+    /// A stripe that no thread is in, and that the oldest job waits for.
     fn free_stripe(&self) -> Option<usize> {
         let mut barred = self.taken;
         self.begun.iter().find_map(|begun| {
@@ -305,7 +305,7 @@ impl JobQueue {
     }
 }
 
-/// If it is a job that a read token may ask for.
+/// The job's ticket, if it is of a kind that a read token may ask for.
 pub(super) fn reading_ticket(job: &RowJob) -> Option<Ticket> {
     match job {
         RowJob::Gather { ticket, .. } | RowJob::Scan { ticket, .. } | RowJob::Changes { ticket, .. } => {
@@ -332,7 +332,7 @@ fn is_long(job: &RowJob) -> bool {
         RowJob::Gather { keys, .. } | RowJob::Weigh { batch: keys, .. } => keys.len() > LONG_KEYS_BYTES,
         RowJob::Install { piece, .. } => piece.rows.len() > LONG_BATCH_BYTES,
         RowJob::Cut { max_bytes, .. } => *max_bytes > LONG_BATCH_BYTES,
-        // One is short, but a snapshot asks for hundreds a second, and all other shards would wait behind each.
+        // One such scan is short, but a snapshot asks for hundreds a second, and all other shards would wait behind each.
         RowJob::Scan { frozen_at, .. } => frozen_at.is_some(),
         RowJob::ListRows { .. } => true,
         // These may give gigabytes back to the kernel.

@@ -36,35 +36,37 @@ use crate::intake::{LARGE_BYTES, Permit, READERS_SMALL_BYTES};
 use crate::outlets::Outlet;
 
 const TURN: Duration = Duration::from_millis(1);
-/// With fewer, the sockets would take in more than the rows get through, and pulls would wait behind it.
+/// How many turns each thread's row tasks take in a row. With fewer, the sockets would take in more than the rows get through, and
+/// pulls would wait behind that backlog.
 const TURNS_IN_A_ROW: usize = 8;
-/// Some 128 rows, which take about ten microseconds.
+/// The keys of a short pull: some 128 rows, which take about ten microseconds.
 const SHORT_KEYS_BYTES: usize = 1 << 10;
-/// With one thread, the driver's time is no dearer than any other.
+/// With one thread the driver's time is worth no more than any other task's, so longer pulls count as short.
 const SHORT_KEYS_BYTES_ON_ONE_THREAD: usize = 4 << 10;
 /// The keys and rows of the pulls of one read that are run at once: some 2,000 rows, or a fifth of a turn.
 const AT_ONCE_BYTES: usize = 512 << 10;
-/// With so many replicas for each thread, even a shard with ten times its share has less work at its rows than one thread does.
+/// With this many replicas for each thread, tables are not divided into stripes: even a shard with ten times its share needs less
+/// than one thread.
 const UNDIVIDED_REPLICAS_PER_THREAD: usize = 5;
 const MIN_UNDIVIDED_REPLICAS: usize = 16;
 
-/// The driver's side.
+/// The driver's handle to the rows of all shards.
 pub(crate) struct Rows {
     pub(crate) shared: Arc<Shards>,
     /// The same as in `shared`, without a lock.
     shards: BTreeMap<ShardId, Arc<Shard>>,
-    /// Of the read tokens' requests whose jobs, if they have any, come with the node's next outputs.
+    /// The intake permits of read tokens' requests whose jobs, if they have any, come with the node's next outputs.
     places: Vec<(ShardId, Permit)>,
     /// The shards that those outputs have read from.
     read_shards: Vec<ShardId>,
-    /// Those that have been given pushes by them, and have yet to get a task for those.
+    /// The shards that those outputs have given pushes, and that have no task for them yet.
     pushed_shards: Vec<Arc<Shard>>,
-    /// Those that the node has now. A shard's [`striping`] is chosen when it first comes.
+    /// How many replicas the node has now. A shard's [`striping`] is chosen when the shard first comes.
     pub(crate) replicas: usize,
     inbox: Inbox,
 }
 
-/// The connections' side.
+/// The connections' handle to the rows of all shards.
 pub(crate) struct Shards {
     shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
     crew: Arc<SharedByShards>,
@@ -138,7 +140,7 @@ impl Shard {
         self.timing(step.kind.is_a_readers, || step.run())
     }
 
-    /// A node that only serves has all of its time for readers.
+    /// Runs `work`, and charges read tokens for its time. They are not charged on a node that takes no pushes.
     fn timing<T>(&self, is_a_readers: bool, work: impl FnOnce() -> T) -> T {
         let began = is_a_readers.then(embedps_net::now).filter(|now| self.inbox.huge_pulls.is_trained(*now));
         let result = work();
@@ -154,7 +156,7 @@ impl Shard {
         self.readers_share.rests_until().max(self.crew.readers_share.rests_until())
     }
 
-    /// If the line has work for one more.
+    /// Starts another task for the shard, if its queue has work for one.
     fn add_task(self: &Arc<Self>, mut state: Locked) {
         let SharedByShards { threads, tasks, .. } = &*self.crew;
         let is_wanted = match state.tasks {
@@ -191,7 +193,8 @@ impl Shard {
         }
     }
 
-    /// Runs steps for as long as there are any, but no longer than a turn. Returns a long one that it has met.
+    /// Runs steps for as long as there are any, but no longer than a turn. If it meets a long step, it returns that instead of
+    /// running it.
     fn take_turn(self: &Arc<Self>, mut step: Step) -> Option<Step> {
         let began = Instant::now();
         while !step.kind.is_long {
@@ -258,7 +261,7 @@ impl Shards {
         let is_reader = outlet.role == Role::Read;
         let mut serve = |request: &mut Request| {
             let Op::Pull { shard, keys, .. } = &request.op else { return None };
-            // Beside a larger one the driver's part is nothing, and its keys should not be kept as a sample.
+            // A larger pull goes to the driver, whose work is negligible beside it. Its keys should not be kept as a sample either.
             let key_bytes = Some(keys.len()).filter(|bytes| *bytes <= 2 * LARGE_BYTES)?;
             let shard = self.get(*shard)?;
             let mut state = shard.state();
@@ -313,7 +316,8 @@ impl Rows {
         self.read_shards.clear();
     }
 
-    /// Likewise after the node's outputs. A task that began with a shard's first push would end and begin again for each.
+    /// Starts the tasks for pushes, after all the node's outputs. A task that began with a shard's first push would end and restart
+    /// for each.
     pub(crate) fn start_pushes(&mut self) {
         self.pushed_shards.drain(..).for_each(|shard| shard.add_task(shard.state()));
     }
@@ -373,7 +377,8 @@ impl Rows {
     }
 }
 
-/// Stripes make each part dearer, and all shards would copy their tables at about the same time.
+/// Whether to divide a new shard's tables into stripes. Stripes make each part cost more, and all shards would copy their tables at
+/// about the same time.
 fn striping(threads: usize, replicas: usize) -> Striping {
     let has_many = replicas >= MIN_UNDIVIDED_REPLICAS.max(threads * UNDIVIDED_REPLICAS_PER_THREAD);
     if has_many { Striping::NONE } else { Striping::for_threads(threads) }
@@ -395,7 +400,7 @@ async fn work(shard: &Arc<Shard>) {
             let Ok(done) = task::spawn_blocking(move || own.run(long)).await else { return };
             drop(shard.give_back(done));
         } else {
-            // With the turn still held, or the next shard would start before the sockets were looked at.
+            // Yields with the turn still held. Otherwise the next shard would start before the sockets were polled.
             task::yield_now().await;
         }
     }

@@ -12,7 +12,7 @@ use embedps_protocol::peer::{Frame, Note};
 use embedps_protocol::{Batch, ClusterMap, HashRange, Level, Op, Refusal, routing_hash};
 use embedps_table::{Table, TableSet, batch, most_crowding};
 
-/// Those that a shard owns: the cluster's seed, and a range of their hashes.
+/// The IDs that a shard owns, given by the cluster's seed and a range of their hashes.
 type Ids = (u64, Option<HashRange>);
 
 /// Proof that one batch is harmless to one shard, by one map.
@@ -33,7 +33,7 @@ impl Screened {
         Some(Self { map, ids, batch: batch.clone(), crowding })
     }
 
-    /// The same for each request that the frame relays.
+    /// As [`Self::new`], for each request that the frame relays.
     pub fn of_frame(frame: &Frame, map: &Arc<ClusterMap>, row_bytes: u64) -> Vec<Option<Self>> {
         let screen = |note: &Note| match note {
             Note::Relay(request) => Some(Self::new(&request.op, map.clone(), row_bytes)),

@@ -17,7 +17,7 @@ use super::refusals::Refusals;
 /// What a session takes at most: its place in a list that has an eighth to spare, and its encoding in the head of a
 /// checkpoint, which stays in memory too.
 const SESSION_BYTES: usize = size_of::<Session>() * 9 / 8 + 5 * 10;
-/// Refusals get one part in so many of a shard's room...
+/// Refusals get one part in this many of a shard's room for sessions...
 const REFUSAL_SHARE: usize = 4;
 /// ...up to this, which is enough for every session to have one.
 const MAX_REFUSAL_BYTES: usize = 16 << 20;
@@ -85,7 +85,8 @@ impl Sessions {
         self.max_refusal_bytes = max_bytes;
     }
 
-    /// Which must end before the `opener` gets another, if any must: those of this team that were last used up to this index.
+    /// Which sessions must end before the `opener` gets another, if any: those of the returned team that were last used up to the
+    /// returned index.
     fn cutoff(&self, opener: Team, max_sessions: usize) -> Option<(Team, u64)> {
         if self.len() < max_sessions.max(1) {
             return None;
@@ -104,7 +105,7 @@ impl Sessions {
         self.open.iter().filter(move |session| session.team == team)
     }
 
-    /// Those of its own that an opening of the team's would end now, each with whether it has had a push.
+    /// The team's own sessions that an opening would end now, each with whether it has had a push.
     pub(crate) fn would_end_of(
         &self,
         team: Team,
@@ -120,7 +121,7 @@ impl Sessions {
         self.of(team).map(|session| (session.id, session.next > 0))
     }
 
-    /// That of each session in turn, unless none has a prefix. The state encodes them apart, since the first level has none.
+    /// Each session's team, in order, or `None` if none has a prefix. The state encodes teams apart, since level 1 has none.
     pub(crate) fn teams(&self) -> Option<Vec<Team>> {
         let teams = self.open.iter().map(|session| session.team);
         teams.clone().any(|team| team != Team::UNCONFINED).then(|| teams.collect())
@@ -184,7 +185,8 @@ impl Sessions {
         let Some(session) = self.find(tag.session).map(|at| &mut self.open[at]) else {
             return Verdict::SessionEnded;
         };
-        // The client has answers that were never given here, so the shard was rolled back. It would wait for ever.
+        // The client has had answers that this shard never gave, so the shard was rolled back. Left open, the session would wait
+        // for ever.
         if tag.answered_below > session.next {
             self.close(tag.session);
             return Verdict::SessionEnded;

@@ -18,7 +18,7 @@ use super::may_redirect;
 use super::pulls::measure_keys;
 use crate::trust::MAX_CLAIMS;
 
-/// For the pulls of one shard whose jobs follow all those that came before its [`crate::Output::Permit`].
+/// Covers those pulls of one shard whose jobs run after all jobs that came before its [`crate::Output::Permit`].
 #[derive(Clone, Debug)]
 pub struct ReadPermit {
     pub(super) cluster: ClusterId,
@@ -30,16 +30,16 @@ pub struct ReadPermit {
     pub(super) map_version: u64,
     pub(super) takes_hedges: bool,
     pub(super) redirects: bool,
-    /// For the keys and the rows of all the pulls that wait under it.
+    /// The bound on the keys and rows of all pulls that wait under this permit.
     pub(super) queue_bytes: usize,
 }
 
 /// A pull that may be answered with the result of a [`crate::RowJob::Gather`] of its keys.
 #[derive(Debug)]
 pub struct PermittedPull {
-    /// How many it asks for.
+    /// How many rows the pull asks for.
     pub rows: usize,
-    /// Of its keys and those rows.
+    /// The size of its keys and of those rows.
     pub bytes: usize,
     id: u64,
     leader: Option<LeaderHint>,
@@ -71,13 +71,13 @@ impl ReadPermit {
             || (self.redirects && may_redirect(request))
     }
 
-    /// Whether it still holds for the rows that the `later` one is for.
+    /// Whether this permit still holds for the rows that the `later` one is for.
     pub(super) fn lasts_until(&self, later: &Self) -> bool {
         Arc::ptr_eq(&self.tables, &later.tables)
             && (self.epoch, self.applied.history) == (later.epoch, later.applied.history)
     }
 
-    /// Whether the `later` one, until which it lasts, has nothing to add.
+    /// Whether the `later` permit, until which this one lasts, would allow nothing more.
     pub(super) fn is_as_good_as(&self, later: &Self) -> bool {
         (self.lease_end, self.applied, &self.leader, self.map_version, self.queue_bytes)
             == (later.lease_end, later.applied, &later.leader, later.map_version, later.queue_bytes)
@@ -86,7 +86,7 @@ impl ReadPermit {
 }
 
 impl PermittedPull {
-    /// With the rows that were gathered.
+    /// The response that carries the gathered `rows`.
     pub fn response(self, rows: Bytes) -> Response {
         let Self { id, leader, map_version, .. } = self;
         Response { leader, map_version, ..Response::bare(id, Ok(Answer::Rows(rows))) }

@@ -14,7 +14,7 @@ use crate::asker::{Asker, REQUEST_COST_BYTES, Route};
 use crate::disk::Ticket;
 use crate::reserve::{Loan, Reserve};
 
-/// The bound on a shard's largest crowd is blurred by less than this.
+/// The bound on a shard's largest crowd of rows is inexact by less than this.
 const USUAL_CROWD_BYTES: u64 = 1 << 20;
 
 pub(crate) struct Pull {
@@ -37,7 +37,7 @@ pub(crate) enum Wanted {
 }
 
 impl Pull {
-    /// What it takes while it waits.
+    /// The memory that the pull takes while it waits.
     pub(crate) fn cost_bytes(&self) -> usize {
         let key_bytes = match &self.wanted {
             Wanted::Keys(keys) => keys.len(),
@@ -96,7 +96,8 @@ pub(crate) struct Pulls {
     waiting: Vec<(Pull, PullPermit)>,
     gathering: VecDeque<(Ticket, Asker, PullPermit)>,
     withheld: VecDeque<Withheld>,
-    /// The keys of those that wait, and the keys and rows of the others. Read tokens have the second and the third.
+    /// Three accounts, each of the keys of waiting pulls and the keys and rows of running ones. Read tokens use the second and the
+    /// third.
     pending_bytes: [usize; 3],
     last_arrival: Time,
 }
@@ -104,13 +105,13 @@ pub(crate) struct Pulls {
 struct Withheld {
     asker: Asker,
     answer: Answer,
-    /// Of the last entry that the answer may reflect.
+    /// The index of the last entry that the answer may reflect.
     index: u64,
     since: Time,
     room: PullPermit,
 }
 
-/// Found for one pull. It counts from when it is handed back with that pull.
+/// One pull's share of the bound. It is counted once it is handed back together with that pull.
 pub(crate) struct PullPermit {
     bytes: usize,
     account: usize,
@@ -154,7 +155,7 @@ impl Pulls {
         self.waiting.push((pull, room));
     }
 
-    /// Each must find room anew, since its rows take far more than its keys did.
+    /// Takes out the pulls that were held. Each needs a new permit, since its rows take far more than its keys did.
     pub(crate) fn take_waiting(&mut self) -> Vec<Pull> {
         self.waiting.iter().for_each(|(_, room)| self.pending_bytes[room.account] -= room.bytes);
         self.waiting.drain(..).map(|(pull, _)| pull).collect()
@@ -184,12 +185,12 @@ impl Pulls {
         self.withheld.push_back(Withheld { asker, answer, index, since, room });
     }
 
-    /// The index that it waits for, and since when.
+    /// The index that the oldest withheld answer waits for, and since when.
     pub(crate) fn oldest_withheld(&self) -> Option<(u64, Time)> {
         self.withheld.front().map(|it| (it.index, it.since))
     }
 
-    /// The oldest that is withheld.
+    /// Takes out the oldest withheld answer.
     pub(crate) fn release(&mut self) -> Option<(Asker, Answer)> {
         let Withheld { asker, answer, room, .. } = self.withheld.pop_front()?;
         self.pending_bytes[room.account] -= room.bytes;

@@ -29,18 +29,18 @@ use crate::asker::REQUEST_COST_BYTES;
 
 /// The largest answers of each lane but the last.
 const LANE_BYTES: [usize; 2] = [64 << 10, 4 << 20];
-/// What a turn counts for beside its bytes.
+/// What a connection's turn is charged beside its bytes.
 pub const TURN_COST_BYTES: usize = 8 << 10;
-/// A pull that is expected to wait less is not told so, until it has.
+/// A pull that is expected to wait less than this gets no notice until it has waited that long.
 const UNTOLD_WAIT: Duration = Duration::from_millis(10);
 /// The least and the most time between two notices.
 const MIN_NOTICE_PERIOD: Duration = Duration::from_millis(50);
 const MAX_NOTICE_PERIOD: Duration = Duration::from_secs(10);
-/// A notice allows at most so much more, for the next one or the answer to arrive.
+/// The most time that a notice adds for the next notice, or the answer, to reach the client.
 const MAX_TRAVEL: Duration = Duration::from_secs(2);
-/// Until a lane has measured its own pace.
+/// The assumed time between two turns, until a lane has measured its own.
 const FIRST_TURN_TIME: Duration = Duration::from_millis(2);
-/// One connection may hold this part of all keys.
+/// One connection may hold one part in this many of all waiting keys.
 const KEY_PARTS: usize = 8;
 /// The bits of an ID in which a client's copies of one pull differ.
 pub(super) const ATTEMPT_BITS: u32 = 16;
@@ -48,15 +48,15 @@ pub(super) const ATTEMPT_BITS: u32 = 16;
 /// The bounds of a [`PullLine`].
 #[derive(Clone, Copy, Debug)]
 pub struct LineLimits {
-    /// For the answers that move.
+    /// The bound on answers that are moving towards their clients.
     pub window_bytes: usize,
-    /// For all that are not delivered.
+    /// The bound on all undelivered answers, stalled ones included.
     pub bound_bytes: usize,
-    /// For the pulls that wait. Read tokens stop at half of it.
+    /// The bound on the keys of waiting pulls. Read tokens stop at half of it.
     pub key_bytes: usize,
 }
 
-/// Whose pulls they are.
+/// The client that some pulls come from.
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs)]
 pub struct Puller {
@@ -156,7 +156,7 @@ fn is_copy_of(new: &Request, old: &Request) -> bool {
 }
 
 impl PullLine {
-    /// An empty one.
+    /// An empty line.
     pub fn new(limits: LineLimits) -> Self {
         let (flights, waiters, lanes, notices) = Default::default();
         Self { limits, flights, waiters, lanes, served_bytes: 0, notices, key_bytes: 0 }
@@ -208,7 +208,7 @@ impl PullLine {
         QueueOutcome::Queued
     }
 
-    /// Takes out those of the connection's pulls that are picked.
+    /// Removes and returns the connection's pulls that the caller picks.
     pub fn take_out(
         &mut self,
         connection: ConnectionId,
@@ -226,7 +226,7 @@ impl PullLine {
         picked
     }
 
-    /// The connection has ended.
+    /// Drops the pulls of a connection that has ended.
     pub fn forget(&mut self, connection: ConnectionId) {
         self.delist(connection);
         self.flights.forget(&self.limits, connection);
@@ -268,7 +268,7 @@ impl PullLine {
         while bytes < room_bytes
             && let Some(mut pull) = waiter.pulls.pop_front()
         {
-            // It must not be redirected after its wait.
+            // Marked as relayed, so that the pull is not redirected after it has waited.
             pull.0.relay = true;
             bytes += pull.1;
             pulls.push(pull);
@@ -284,7 +284,7 @@ impl PullLine {
         Some((connection, pulls))
     }
 
-    /// One that is due.
+    /// The next notice that is due.
     pub fn next_notice(&mut self, now: Time) -> Option<Notice> {
         let (_, connection) = *self.notices.first().filter(|(at, _)| *at <= now)?;
         let expected_wait = self.expected_wait(&self.waiters[&connection]);
@@ -309,7 +309,7 @@ impl PullLine {
         self.waiters.get(&connection).into_iter().flat_map(|it| &it.pulls).map(|it| it.0.id)
     }
 
-    /// Of all the pulls that wait.
+    /// The bytes of the keys of all waiting pulls.
     pub fn key_bytes(&self) -> usize {
         self.key_bytes
     }

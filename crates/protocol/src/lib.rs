@@ -19,7 +19,9 @@ mod level_gates;
 mod loads;
 mod map;
 mod map_encoding;
+mod membership;
 mod names;
+mod node_info;
 mod order;
 mod parking;
 pub mod peer;
@@ -32,6 +34,7 @@ mod report;
 mod request;
 mod room;
 mod routing;
+mod settings;
 mod snapshot;
 pub mod spare;
 mod split;
@@ -54,11 +57,10 @@ pub use history::{
 pub use keyed_edit::KeyedEdit;
 pub use level::{FolderLevels, Level, LevelOffer, Levels};
 pub use loads::TableLoad;
-pub use map::{
-    Change, ClusterMap, Durability, FailureDomain, MapDelta, MapUpdate, Member, Membership, NodeInfo,
-    NodeState, Placement, Settings,
-};
+pub use map::{Change, ClusterMap, MapDelta, MapUpdate};
+pub use membership::{Member, Membership, Placement};
 pub use names::{Address, ClusterId, Identity, ReplicaId, ShardId};
+pub use node_info::{FailureDomain, NodeInfo, NodeState};
 pub use order::{Fill, FillContent, FoundShards, Order, OrderStep, Source, TURN_LEASE};
 pub use parking::{Ruling, Rulings};
 pub use position::{Position, Reign};
@@ -71,6 +73,7 @@ pub use report::{
 pub use request::{Answer, ClaimFate, Claims, Decline, LeaderHint, Op, Request, Response};
 pub use room::{Shortfall, export_limit_bytes, load_limit_bytes, max_push_bytes, row_limit_bytes};
 pub use routing::{Routing, routing_hash};
+pub use settings::{Durability, Settings};
 pub use snapshot::{CutFate, CutStep, RestoreStep};
 pub use split::{Bequest, Serial, SplitChange, SplitStep, Splitting, Tenancy};
 pub use time::Time;

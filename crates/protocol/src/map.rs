@@ -10,245 +10,18 @@ use std::time::Duration;
 use embedps_table::{Rate, Table, TableEdit, TableId, TableSet, TableSpec};
 use serde::{Deserialize, Serialize};
 
+use crate::membership::{Membership, Placement};
+use crate::node_info::{NodeInfo, NodeState};
+use crate::settings::Settings;
 use crate::snapshot::restores_crossed_by_renames;
 use crate::tombstones::NextWriterIds;
 use crate::{
-    Address, Claim, ClusterId, History, Level, Lineage, Position, Prefix, Ranges, Reign, ReplicaId,
-    RestoreStep, Routing, Ruling, Rulings, ShardId, SplitChange, Splitting, TableLoad, Team, Tombstones,
-    Verdict,
+    Address, Claim, ClusterId, Level, Lineage, Position, Prefix, Ranges, RestoreStep, Routing, Ruling,
+    Rulings, ShardId, SplitChange, Splitting, TableLoad, Team, Tombstones, Verdict,
 };
 
 /// The catalog's reigns that a map remembers, counting only those in which it changed.
 const MAX_MAP_REIGNS: usize = 32;
-
-/// Where a push must be before it is acknowledged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Durability {
-    /// Synced to the disks of a majority.
-    Disk,
-    /// In the memory of a majority.
-    Memory,
-}
-
-/// What `embedps init` sets. Only the grace period can be changed later.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settings {
-    /// How many the cluster began with: from 1 to [`Settings::MAX_SHARDS`].
-    pub shards: u32,
-    /// Of each shard: 1, 3 or 5.
-    pub replicas: u32,
-    /// Of the shards. The catalog is always on disk.
-    pub durability: Durability,
-    /// How long a node may be silent, or a replica stalled, before replicas are rebuilt elsewhere.
-    pub grace: Duration,
-}
-
-impl Settings {
-    /// The most shards a cluster may have.
-    pub const MAX_SHARDS: u32 = 16_384;
-    /// The default of [`Settings::grace`]: time enough for a reboot.
-    pub const DEFAULT_GRACE: Duration = Duration::from_secs(60);
-
-    /// How long a snapshot or a restore may be silent before it is given up. It outlasts a few elections.
-    pub fn lease(&self) -> Duration {
-        self.grace.max(Duration::from_secs(10))
-    }
-
-    /// Says why no cluster of that many nodes can be formed like this, if none can.
-    pub fn check(&self, nodes: u32) -> Result<(), String> {
-        let Self { shards, replicas, .. } = *self;
-        if !(1..=Self::MAX_SHARDS).contains(&shards) {
-            Err(format!("--shards must be from 1 to {}, not {shards}", Self::MAX_SHARDS))
-        } else if ![1, 3, 5].contains(&replicas) {
-            Err(format!("--replicas must be 1, 3 or 5, not {replicas}"))
-        } else if nodes < replicas {
-            Err(format!("--replicas {replicas} needs as many nodes, but --nodes is {nodes}"))
-        } else {
-            Ok(())
-        }
-    }
-
-    /// In place of [`Self::shards`], it has `init` choose them.
-    pub const SHARDS_BY_CORES: u32 = 0;
-
-    /// Makes that choice, for so many nodes with so many threads each. A thread gets about one replica, which costs less
-    /// than sharing a shard among threads. Four shards for each node leave room to even out the load, and to add nodes.
-    pub fn sized_for(self, nodes: u32, threads: usize) -> Self {
-        let each = (threads as u32).div_ceil(self.replicas.max(1)).max(4);
-        let chosen = nodes.saturating_mul(each).clamp(1, Self::MAX_SHARDS);
-        if self.shards == Self::SHARDS_BY_CORES { Self { shards: chosen, ..self } } else { self }
-    }
-
-    /// How many are a majority of the replicas that a group should have. After `recover` it has fewer voters than that.
-    pub fn majority(&self) -> usize {
-        self.replicas as usize / 2 + 1
-    }
-
-    /// Whether so many voters are a majority of the replicas, while a majority of them is not: three of five.
-    pub fn is_bare_majority(&self, voters: usize) -> bool {
-        let minority = self.replicas as usize / 2;
-        voters > minority && voters / 2 < minority
-    }
-}
-
-/// A replica and the node that holds it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs)]
-pub struct Member {
-    pub id: ReplicaId,
-    pub node: Address,
-}
-
-/// The members of a group, as a committed entry of its log set them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Membership {
-    /// The one in which they are members. No replica ever belongs to two.
-    pub history: History,
-    /// Of that entry.
-    pub index: u64,
-    /// Of that entry.
-    pub term: u64,
-    /// Of that entry.
-    pub reign: Reign,
-    /// The replicas that count in every majority.
-    pub voters: Vec<Member>,
-    /// Replicas being built. They count for nothing and serve nothing.
-    pub learners: Vec<Member>,
-}
-
-impl Membership {
-    /// Of the entry that set them.
-    pub fn position(&self) -> Position {
-        Position { term: self.term, index: self.index, reign: self.reign }
-    }
-
-    /// That this entry is committed.
-    pub fn claim(&self) -> Claim {
-        Claim { history: self.history.id, position: self.position() }
-    }
-
-    /// Whether these members came after the others. Of two histories that do not know each other, neither did.
-    pub fn is_newer_than(&self, other: &Self) -> bool {
-        self.index > other.index && self.history.includes(other.history.id)
-    }
-
-    /// Whether a majority of the `earlier` voters are none of these members. On old disks they may have saved pushes by
-    /// themselves. Otherwise each of their majorities includes a member, who would know. `recover` has accepted other losses.
-    pub fn may_lack_pushes_of(&self, earlier: &Self) -> bool {
-        self.history.id == earlier.history.id && earlier.is_majority(|id| !self.contains(id))
-    }
-
-    /// The voters, then the learners.
-    pub fn members(&self) -> impl Iterator<Item = &Member> + Clone {
-        self.voters.iter().chain(&self.learners)
-    }
-
-    /// The [members](Self::members) besides this one.
-    pub fn others(&self, id: ReplicaId) -> impl Iterator<Item = &Member> + Clone {
-        self.members().filter(move |member| member.id != id)
-    }
-
-    /// Whether the replica is a voter or a learner.
-    pub fn contains(&self, id: ReplicaId) -> bool {
-        self.members().any(|member| member.id == id)
-    }
-
-    /// Whether the replica is a voter.
-    pub fn is_voter(&self, id: ReplicaId) -> bool {
-        self.voters.iter().any(|member| member.id == id)
-    }
-
-    /// How many voters are a majority.
-    pub fn majority(&self) -> usize {
-        self.voters.len() / 2 + 1
-    }
-
-    /// Whether the voters that pass the test are a majority.
-    pub fn is_majority(&self, test: impl Fn(ReplicaId) -> bool) -> bool {
-        self.voters.iter().filter(|voter| test(voter.id)).count() >= self.majority()
-    }
-}
-
-/// Where a group is, and where it should be.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Placement {
-    /// As the group last reported them.
-    pub members: Membership,
-    /// The nodes that should hold it. The first should lead. The group's leader works towards this.
-    pub target: Vec<Address>,
-}
-
-/// Whether a node should hold replicas.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum NodeState {
-    /// It takes its share.
-    Active,
-    /// An operator asked for it to be emptied. It leaves the map once it is empty and silent, and returns as it left.
-    Draining,
-    /// It was silent for the grace period. It leaves the map once it is empty, or is active again if it returns.
-    Dead,
-}
-
-/// What the catalog knows of a node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeInfo {
-    /// Nodes that may fail together. Empty if none was given.
-    pub zone: String,
-    /// Whether it should hold replicas.
-    pub state: NodeState,
-    /// The process that `embedps init` found here, which alone may create the node's first replicas.
-    pub founder: Option<u64>,
-    /// The memory that its rows may take.
-    pub limit_bytes: u64,
-    /// Whether a replica here has lagged and gained nothing for the grace period. The node then gets no others
-    /// until it has worked for a while. A draining node gets none anyway, and there this says that it is [given up](Self::is_given_up).
-    pub stalled: bool,
-}
-
-impl NodeInfo {
-    /// Of a node that has just joined.
-    pub fn new(zone: String, limit_bytes: u64) -> Self {
-        Self { zone, state: NodeState::Active, founder: None, limit_bytes, stalled: false }
-    }
-
-    /// Whether the cluster no longer waits for it. That is apart from whether it is drained, which only an operator changes.
-    pub fn is_given_up(&self) -> bool {
-        self.state == NodeState::Dead || (self.state == NodeState::Draining && self.stalled)
-    }
-
-    /// Whether it is there, and [gets no replicas](Self::stalled) until it has worked for a while.
-    pub fn is_stalled(&self) -> bool {
-        self.stalled && self.state != NodeState::Draining
-    }
-
-    /// The node once it is made active, drained or given up. Neither of the last two undoes the other.
-    pub fn with_state(&self, state: NodeState) -> Self {
-        let (state, stalled) = match (self.state, state) {
-            (NodeState::Draining, NodeState::Dead) => (NodeState::Draining, true),
-            (_, NodeState::Draining) => (state, self.is_given_up()),
-            _ => (state, self.is_stalled()),
-        };
-        Self { state, stalled, ..self.clone() }
-    }
-
-    /// The name of the nodes that may fail together with this one: its zone, or without one its host.
-    pub fn failure_domain<'a>(&'a self, address: &'a Address) -> FailureDomain<'a> {
-        match self.zone.as_str() {
-            "" => FailureDomain::Host(address.host()),
-            zone => FailureDomain::Zone(zone),
-        }
-    }
-}
-
-/// Nodes that may fail together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-#[allow(missing_docs)]
-pub enum FailureDomain<'a> {
-    Zone(&'a str),
-    Host(&'a str),
-}
 
 /// Everything the catalog decides.
 #[derive(Clone, Debug, PartialEq)]
@@ -615,6 +388,7 @@ mod tests {
     use embedps_table::{Init, Optimizer};
 
     use super::*;
+    use crate::{Durability, Reign};
 
     #[test]
     fn a_catalog_that_has_gone_back_gives_a_new_table_another_id() {

@@ -15,6 +15,7 @@
 //! whichever answer comes first is fresh enough and holds the client's own pushes.
 
 mod held;
+mod part;
 mod queued;
 mod reroute;
 
@@ -22,14 +23,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use embedps_protocol::codec::MAX_READ_REQUEST_BYTES;
-use embedps_protocol::{Address, Answer, Claims, Decline, HashRange, Op, Refusal, Response, ShardId, Time};
-use embedps_table::{Table, batch};
+use embedps_protocol::{Answer, Decline, Refusal, Response, ShardId, Time};
+use embedps_table::Table;
 use rand::Rng;
 
-use super::budget::Retry;
-use super::context::{Attempt, Context, Task, Topic};
+use self::part::{Part, first_key};
+use super::context::{Attempt, Context, Task};
 use super::entry::Message;
 use super::latency::Latency;
 use super::slices::Slices;
@@ -37,14 +36,6 @@ use super::slow_calls::SlowCalls;
 use super::{CallId, Output, Skip, claims};
 use crate::{Error, Outage, PullPlan, Pulled};
 
-/// A node hangs up on a read token that sends much more than this at once.
-const MAX_KEY_BYTES: usize = MAX_READ_REQUEST_BYTES / 2;
-/// Keys up to this size are sent whole even as a trial, since they take no more than a packet's headers.
-const MAX_TRIAL_BYTES: usize = 128;
-/// How many copies of a part may be out, and still have their answers accepted.
-const MAX_COPIES: usize = 8;
-/// A part is taken for lost when its node has had this many times as long as it needs to answer a probe.
-const SILENCES_UNTIL_LOST: u32 = 8;
 /// A crowd's first pull waits for a lull of at most this fraction of its timeout, so it still has time to avoid a node that hangs.
 const START_LULLS_PER_TIMEOUT: u32 = 5;
 
@@ -78,66 +69,6 @@ struct Call {
     lull: Duration,
     /// When it last got rows. A timeout that nobody has chosen begins anew then, since the client itself may be slow to read.
     served_at: Time,
-}
-
-#[derive(Clone)]
-struct Part {
-    /// None for a canary.
-    call: Option<CallId>,
-    shard: ShardId,
-    /// What the shard owned when the keys were chosen.
-    range: HashRange,
-    /// The hashes that it stands for, if it is a piece of one of the plan's parts.
-    piece: Option<HashRange>,
-    all_keys: Bytes,
-    /// The keys of the present slice.
-    keys: Bytes,
-    answer_bytes: usize,
-    slices: Slices,
-    /// The copy whose rows go straight into the caller's memory.
-    landing: Option<Attempt>,
-    claims: Claims,
-    tables_version: u64,
-    skip: Skip,
-    /// The answers that travel with this one, itself included. They are late or in time together.
-    message_bytes: usize,
-    /// Whether this is the last part of its message, and so stands for all of them in the measured latency.
-    is_timed: bool,
-    /// Among equally quick nodes, all parts of a call take the same next.
-    rotation: usize,
-    started: Time,
-    deadline: Time,
-    /// Its timeout, if that [begins anew](PullPlan::waits_in_line) with each notice.
-    renewed_timeout: Option<Duration>,
-    /// Sent and not answered, oldest first.
-    copies: Vec<SentCopy>,
-    first_asked: Option<Address>,
-    attempts: Attempt,
-    /// A copy has been declined since the last was sent, so the next is no hedge.
-    is_answered: bool,
-    /// No further copy is hedged before this time.
-    hedged_until: Time,
-    /// A node has said that it had queued a copy.
-    is_told: bool,
-    /// The nodes that have declined since the last pause ended.
-    declined: Vec<Address>,
-    /// The node that was too busy for the first copy. If no other can be asked, it serves a second.
-    redirected_by: Option<Address>,
-    pauses: u32,
-    /// Until then only a node that comes back is tried.
-    paused_until: Option<Time>,
-}
-
-#[derive(Clone)]
-struct SentCopy {
-    node: Address,
-    connection: u32,
-    serial: u64,
-    attempt: Attempt,
-    at: Time,
-    is_trial: bool,
-    /// Its node has put it in line, and will say more by then.
-    queued_until: Option<Time>,
 }
 
 impl Pulls {
@@ -484,11 +415,6 @@ impl Pulls {
     }
 }
 
-fn first_key(keys: &Bytes) -> Bytes {
-    let cut = |it: batch::Section| Some([&it.like_keys_header(it.table, 1)[..], it.ids.first()?].concat());
-    batch::sections(keys).flatten().find_map(cut).map_or_else(|| keys.clone(), Bytes::from)
-}
-
 /// Chooses the entry nodes for a pull. Members that owe the answer to a probe are passed over, and probed again if that is due.
 fn entry_nodes(cx: &mut Context, plan: &PullPlan) -> Vec<Message> {
     let (parts, mut doubted) = (plan.parts.iter().map(|(shard, _, bytes)| (*shard, *bytes)), Vec::new());
@@ -500,143 +426,4 @@ fn entry_nodes(cx: &mut Context, plan: &PullPlan) -> Vec<Message> {
     });
     doubted.into_iter().for_each(|(shard, node)| cx.probe(&node, shard));
     messages
-}
-
-impl Part {
-    fn is_routed(&self, cx: &Context) -> bool {
-        cx.routing().ranges.of(self.shard) == Some(self.range)
-    }
-
-    fn slice_if_large(&mut self, tables: &[Table]) {
-        if self.keys.len() > MAX_KEY_BYTES && self.slices.cut(&self.keys, tables, MAX_KEY_BYTES) {
-            self.begin_next_slice(self.started);
-        }
-    }
-
-    fn forget_copy(&mut self, cx: &mut Context, at: usize) -> SentCopy {
-        let copy = self.copies.remove(at);
-        copy.cancel_if_queued(cx);
-        if self.is_timed {
-            cx.nodes.pull_ended(&copy.node);
-        }
-        copy
-    }
-
-    fn begin_next_slice(&mut self, now: Time) {
-        (self.keys, self.answer_bytes) = self.slices.take_next().expect("only called when one is left");
-        self.hedged_until = now;
-        (self.message_bytes, self.is_timed, self.landing) = (self.answer_bytes, true, None);
-        (self.started, self.paused_until, self.attempts, self.pauses) = (now, None, 0, 0);
-        self.copies.clear();
-        self.declined.clear();
-    }
-
-    /// Sends a copy if one is called for, and says when to look again.
-    fn advance(&mut self, cx: &mut Context, serial: u64, late_after: Duration, patience: Duration) -> Time {
-        let (now, shard) = (cx.now, self.shard);
-        while let Some(at) = self.copies.iter().position(|it| it.connection != cx.nodes.connection(&it.node))
-        {
-            self.forget_copy(cx, at);
-            self.hedged_until = now;
-        }
-        if let Some(until) = self.queued_until(now) {
-            return until;
-        }
-        if now < self.hedged_until && !self.copies.is_empty() {
-            return self.hedged_until;
-        }
-        // The copies that may still be answered soon.
-        let lost_after = cx.limits.resend.max(4 * late_after);
-        let is_live =
-            |copy: &&SentCopy| now < copy.at + lost_after && !cx.is_silent(&copy.node, shard, patience);
-        let live: Vec<_> =
-            self.copies.iter().filter(is_live).map(|copy| (copy.node.clone(), copy.at)).collect();
-        let late_at = live.last().map(|(_, at)| *at + late_after);
-        if let Some(wait) = late_at.filter(|wait| now < *wait) {
-            return wait;
-        }
-        if self.paused_until.take_if(|until| now >= *until).is_some() {
-            self.declined.clear();
-        }
-        live.iter().for_each(|(node, _)| cx.probe(node, shard));
-
-        let mut free = cx.replicas(shard);
-        free.retain(|node| !self.declined.contains(node) && live.iter().all(|(busy, _)| busy != node));
-        free.retain(|node| !cx.is_silent(node, shard, patience));
-        // While all answers are late, one copy for each replica is enough.
-        if self.copies.last().is_some_and(|last| !cx.budget.has_prompt_answer_since(last.at)) {
-            free.retain(|node| self.copies.iter().all(|copy| copy.node != *node));
-        }
-        let retry = self.copies.last().filter(|_| !self.is_answered).map(|last| match live.is_empty() {
-            false => Retry::Hedge,
-            true if now < last.at + lost_after.min(patience * SILENCES_UNTIL_LOST) => Retry::AroundSilence,
-            true => Retry::Resend,
-        });
-        let is_after_pause = self.pauses > 0;
-        let retry = retry.or(is_after_pause.then_some(Retry::Declined));
-        if free.is_empty() && live.is_empty() && self.declined.len() == 1 && cx.replicas(shard).len() > 1 {
-            free.extend(self.redirected_by.take());
-        }
-        match self.quickest(cx, free) {
-            Some(node) if retry.is_none_or(|retry| cx.may_retry(retry)) => {
-                self.send(cx, serial, node, is_after_pause && self.keys.len() > MAX_TRIAL_BYTES);
-                now + late_after
-            }
-            None if live.is_empty() => self.paused_until.unwrap_or_else(|| {
-                cx.all_failed(shard);
-                cx.doubt_map();
-                self.pauses += 1;
-                *self.paused_until.insert(cx.backoff(self.pauses - 1, self.started))
-            }),
-            _ => now + (patience / 2).max((now - self.started) / 8).min(cx.limits.max_backoff),
-        }
-    }
-
-    /// The node that should answer soonest. The choice ignores what else is under way, so the parts of one message stay together.
-    fn quickest(&self, cx: &Context, mut nodes: Vec<Address>) -> Option<Address> {
-        nodes.sort_unstable();
-        let first = self.rotation.checked_rem(nodes.len())?;
-        nodes.rotate_left(first);
-        let ranked = nodes.into_iter().map(|node| {
-            let tried = self.copies.iter().any(|copy| copy.node == node);
-            let is_avoided = cx.routes.get(&self.shard).is_some_and(|route| route.avoids(cx.now, &node));
-            ((tried, is_avoided), cx.nodes.pace(cx.now, &node), node)
-        });
-        ranked.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., node)| node)
-    }
-
-    fn send(&mut self, cx: &mut Context, serial: u64, node: Address, is_trial: bool) {
-        let hedge = !self.copies.is_empty();
-        self.first_asked.get_or_insert_with(|| node.clone());
-        if let Some(late) = self.copies.last() {
-            cx.nodes.pull_was_late(&late.node);
-            cx.stats.hedges += 1;
-            if cx.crowd.is_large(&cx.limits) {
-                self.hedged_until =
-                    cx.now + cx.longest_pause().min(2 * (cx.now - self.started)).max(cx.limits.resend);
-            }
-        } else if self.attempts > 0 {
-            cx.stats.pull_retries += 1;
-        }
-        if self.copies.len() == MAX_COPIES {
-            self.forget_copy(cx, 0);
-        }
-        (self.attempts, self.is_answered) = (self.attempts.wrapping_add(1), false);
-        let Self { shard, tables_version, attempts: attempt, .. } = *self;
-        let keys = if is_trial { first_key(&self.keys) } else { self.keys.clone() };
-        let op = Op::Pull { shard, claims: self.claims.clone(), tables_version, hedge, keys };
-        cx.send(&node, Topic::Pull(serial), attempt, op);
-        if self.is_timed {
-            cx.nodes.pull_sent(&node);
-        }
-        self.copies.push(SentCopy {
-            connection: cx.nodes.connection(&node),
-            node,
-            serial,
-            attempt,
-            at: cx.now,
-            is_trial,
-            queued_until: None,
-        });
-    }
 }

@@ -217,7 +217,7 @@ impl JobQueue {
             && self.waiting.front().is_some_and(may_follow)
     }
 
-    /// A stripe that no thread is in, and that the oldest job waits for.
+    /// A stripe that no thread is in, chosen for the oldest job that can go on.
     fn free_stripe(&self) -> Option<usize> {
         let mut barred = self.taken;
         self.begun.iter().find_map(|begun| {

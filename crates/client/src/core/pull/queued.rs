@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use embedps_protocol::{Address, Op, Time};
 
-use super::{Part, Pulls, SentCopy};
+use super::Pulls;
+use super::part::{Part, SentCopy};
 use crate::core::context::{Attempt, Context, Task, Topic};
 
 /// No node is believed beyond this.

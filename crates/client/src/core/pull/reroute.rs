@@ -3,7 +3,8 @@
 //! The caller keeps its layout, and [joins](crate::PullPlan::mend) the pieces. A child holds all that its parent had
 //! acknowledged, so a piece needs only the claims of its own shard.
 
-use super::{Part, Pulls};
+use super::Pulls;
+use super::part::Part;
 use crate::core::context::{Context, Task};
 use crate::core::slices::Slices;
 use crate::plan::{Share, divide, wanted_rows};

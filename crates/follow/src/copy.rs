@@ -30,7 +30,7 @@ use crate::ends::{Ends, PATIENCE};
 use crate::error::Error;
 use crate::leftovers::{LISTING_PERIOD, Search};
 use crate::metrics::Meter;
-use crate::pool::{Order, Read};
+use crate::orders::{Order, Read};
 use crate::record::Record;
 use crate::resume::{Pair, resume};
 use crate::writer::save;

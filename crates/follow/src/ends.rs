@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::budget::RoundBudget;
 use crate::error::Error;
-use crate::pool::Pool;
+use crate::orders::Pool;
 use crate::record::{self, Note, Record};
 
 /// How long a follower waits for either cluster before it complains, and tries again.

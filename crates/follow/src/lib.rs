@@ -11,6 +11,7 @@ mod error;
 mod follower;
 mod leftovers;
 mod metrics;
+mod orders;
 mod orphans;
 mod paging;
 mod pool;

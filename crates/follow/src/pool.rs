@@ -2,49 +2,13 @@
 //!
 //! A shard has one request under way at a time. The next takes all reads that have been ordered meanwhile.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
-use embedps_admin::{Error, Feed, FeedPage, FeedRequest};
+use embedps_admin::{Error, Feed, FeedPage};
 use embedps_protocol::{Refusal, ShardId};
-use tokio::sync::mpsc::UnboundedSender;
-use tokio::time::Instant;
 
-use crate::budget::Allowance;
 use crate::ends::{Ends, PATIENCE};
-
-/// The orders that wait, for each shard that has a task. A table has at most one for each shard.
-#[derive(Default)]
-pub(crate) struct Pool(Mutex<BTreeMap<ShardId, Vec<Order>>>);
-
-pub(crate) struct Order {
-    pub(crate) feed: Feed,
-    pub(crate) request: FeedRequest,
-    pub(crate) began: Instant,
-    pub(crate) allowance: Allowance,
-    pub(crate) reply: UnboundedSender<Read>,
-}
-
-pub(crate) struct Read {
-    pub(crate) request: FeedRequest,
-    pub(crate) began: Instant,
-    pub(crate) allowance: Allowance,
-    pub(crate) result: Result<FeedPage, Arc<Error>>,
-}
-
-impl Pool {
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<ShardId, Vec<Order>>> {
-        self.0.lock().expect("nothing panics under it")
-    }
-
-    /// With `None` the shard's task must end.
-    fn take(&self, shard: ShardId) -> Option<Vec<Order>> {
-        let mut waiting = self.lock();
-        let orders = waiting.remove(&shard).filter(|orders| !orders.is_empty())?;
-        waiting.insert(shard, Vec::new());
-        Some(orders)
-    }
-}
+use crate::orders::{Order, Read};
 
 impl Order {
     pub(crate) fn place(self, ends: &Arc<Ends>) {

@@ -37,7 +37,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from figures import Run, Sample
-from servers import UNCAPPED, Server, host_of, prepare_machine, resident_bytes, shell
+from servers import BYTE_S, PACKET_S, UNCAPPED, Server, host_of, prepare_machine, resident_bytes, shell
 
 SERVERS = 3
 # As on the fleet of 513 servers.
@@ -67,6 +67,8 @@ def options_parser(description: str, scenarios: Sequence[str] = SCENARIOS) -> ar
     add("--shards", type=int, default=3)
     add("--rows", type=int, default=150_000)
     add("--log-limit", default="300MiB", help="a member that misses more than this needs a copy")
+    add("--packet-us", type=float, default=PACKET_S * 1e6, help="what a packet costs a server")
+    add("--byte-ns", type=float, default=BYTE_S * 1e9, help="dearer bytes make a replay dearer")
     add("--link-mbit-s", type=float, help="of one link that all workers share, each way")
     add("--max-gb", type=float, default=10, help="the run is given up at this much memory")
     add("--out", type=Path, help="a folder for the report, the samples and the servers' logs")
@@ -121,6 +123,7 @@ class Rig:
             line = [program, *serve.split(), f"--zone=z{number % SERVERS}"]
             server = Server(number, self.folder, line, self.env)
             self.cleanup.callback(server.close)
+            server.set_costs(options.packet_us / 1e6, options.byte_ns / 1e9)
             self.servers.append(server)
 
     def form(self) -> None:

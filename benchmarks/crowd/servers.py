@@ -124,6 +124,9 @@ class Server:
     def set_speed(self, speed: float) -> None:
         struct.pack_into("d", self._core, 0, speed)
 
+    def set_costs(self, packet_s: float, byte_s: float) -> None:
+        struct.pack_into("2d", self._core, 8, packet_s, byte_s)
+
     def cut_off(self, is_cut: bool) -> None:
         chain = "add chain ip cut {0} {{ type filter hook {0} priority 0; policy drop; }}"
         rules = f"add table ip cut; {chain.format('input')}; {chain.format('output')}"

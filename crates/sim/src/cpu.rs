@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use embedps_protocol::peer::Lane;
+use embedps_protocol::peer::{Body, Lane, Note};
 use embedps_replica::{CpuTimes, Output};
 
 use crate::dice::{ms, us};
@@ -20,6 +20,8 @@ const BATCH_TIME: Duration = ms(1);
 pub(crate) struct Cpu {
     /// How many times as long as usual everything takes.
     pub(crate) slowdown: u32,
+    /// What each entry that it sends to a follower costs, beside its packet.
+    pub(crate) entry_cost: Duration,
     busy_until: Duration,
     /// A slowed core is one that others take the rest of.
     times: CpuTimes,
@@ -27,7 +29,12 @@ pub(crate) struct Cpu {
 
 impl Default for Cpu {
     fn default() -> Self {
-        Self { slowdown: 1, busy_until: Duration::ZERO, times: CpuTimes::default() }
+        Self {
+            slowdown: 1,
+            entry_cost: Duration::ZERO,
+            busy_until: Duration::ZERO,
+            times: CpuTimes::default(),
+        }
     }
 }
 
@@ -78,6 +85,7 @@ impl Cpu {
     pub(crate) fn pay_for(&mut self, packet_cost: Duration, outputs: &[Output]) {
         let packets = outputs.iter().filter(|it| matches!(it, Output::Frame(..) | Output::Response(..)));
         self.spend(self.cost(packet_cost) * packets.count() as u32);
+        self.spend(self.entry_cost * outputs.iter().map(entries_in).sum::<usize>() as u32);
     }
 
     fn spend(&mut self, time: Duration) {
@@ -89,4 +97,13 @@ impl Cpu {
     fn cost(&self, packet_cost: Duration) -> Duration {
         if self.slowdown > 1 { packet_cost.max(LEAST_SLOWED_COST) * self.slowdown } else { packet_cost }
     }
+}
+
+fn entries_in(output: &Output) -> usize {
+    let Output::Frame(.., frame) = output else { return 0 };
+    let entries = |note: &Note| match note {
+        Note::Replica { body: Body::Raft(message), .. } => message.entries.len(),
+        _ => 0,
+    };
+    frame.notes.iter().map(entries).sum()
 }

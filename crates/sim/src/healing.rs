@@ -110,6 +110,7 @@ impl World {
                 self.crash(node);
             }
             self.machines[node].cpu.slowdown = 1;
+            self.machines[node].cpu.entry_cost = Duration::ZERO;
             self.machines[node].disk.delay = Duration::ZERO;
             self.do_queued_rows_at_full_speed(node);
             if self.machines[node].disk.health != DiskHealth::Sound {

@@ -3,7 +3,8 @@
 //! Workers wait for pulls and not for pushes. But a push in the log is work that competes with pulls on every replica, in
 //! sockets and queues that know no priority. So only as much is let in as keeps a group busy ([`pipe`]), and each of its
 //! [`followers`]. A backlog waits where it costs nothing: in the leader's [`inbox`], and mostly at the clients.
-//! [`stragglers`] says when a majority is not enough to go on, and [`log_pace`] how fast the logs can be freed.
+//! [`stragglers`] says when a majority is not enough to go on, [`replays`] when a follower that is behind must wait for the
+//! pushes, and [`log_pace`] how fast the logs can be freed.
 
 mod followers;
 mod inbox;
@@ -11,6 +12,7 @@ mod line;
 mod log_pace;
 mod openings;
 mod pipe;
+mod replays;
 mod stopwatch;
 mod stragglers;
 
@@ -19,5 +21,6 @@ pub(crate) use self::inbox::{Commitments, Inbox, InboxBounds, Offer, Pusher};
 pub(crate) use self::log_pace::{LogPace, Throttle, group_rate};
 pub(crate) use self::openings::Openings;
 pub(crate) use self::pipe::{Pipe, PipeBounds};
+pub(crate) use self::replays::{Pressure, Replays};
 pub(crate) use self::stopwatch::Stopwatch;
 pub(crate) use self::stragglers::{Congestion, Need, PERIODS_TO_GAIN, Straggler};

@@ -6,6 +6,9 @@
 //! room for entries than this node, however fast it is. While that is behind, and not [slow as well](super::Stopwatch), the node
 //! counts as congested too.
 //!
+//! It does not wait for a straggler that catches up anyway. Nor is the link to blame for late answers while the node or its
+//! majority has no CPU to spare. A [replay](super::Replays) then gets more than its share.
+//!
 //! To wait, all the node's leaders fill their logs' room at once, and then rest for as long as that took, once for each
 //! follower. The pace may have been that of one follower with the link to itself, so this feeds all, and leaves a share to gain with.
 
@@ -24,6 +27,8 @@ const ATTEMPT_PERIODS: u32 = 15;
 const MAX_RESTS: u32 = 16;
 /// A straggler that has not gained in this many periods in a row is not waited for.
 pub(crate) const PERIODS_TO_GAIN: u32 = 2;
+/// A straggler catches up by itself if it gains an entry for every so many that it takes.
+const TAKEN_PER_GAIN: u64 = 8;
 
 /// What a node's stragglers ask of it at one tick.
 #[derive(Default)]
@@ -34,6 +39,8 @@ pub(crate) struct Need {
     pub(crate) is_hopeful: bool,
     /// If one that is behind has less room for entries than this node: how many times less, rounded up.
     pub(crate) times_less_room: u32,
+    /// The node, or a follower that keeps up, has no time to spare.
+    pub(crate) is_saturated: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -58,6 +65,8 @@ pub(crate) struct Congestion {
     late_bytes: usize,
     /// Whether a straggler was short of room in this period.
     is_cramped: bool,
+    /// See [`Need::is_saturated`].
+    is_saturated: bool,
     was_calm: bool,
     late_periods: u32,
     attempt_began: Option<Time>,
@@ -67,7 +76,7 @@ pub(crate) struct Congestion {
 impl Congestion {
     pub(crate) fn answered(&mut self, bytes: usize, is_late: bool) {
         self.answered_bytes += bytes;
-        self.late_bytes += if is_late { bytes } else { 0 };
+        self.late_bytes += if is_late && !self.is_saturated { bytes } else { 0 };
     }
 
     pub(crate) fn tick(&mut self, now: Time, period: Duration) {
@@ -91,6 +100,7 @@ impl Congestion {
     /// Follows each tick. `is_busy` says whether any leader has entries under way. Returns whether an attempt begins.
     pub(crate) fn decide(&mut self, now: Time, need: &Need, is_busy: bool, followers: u32) -> bool {
         self.is_cramped |= need.times_less_room > 0;
+        self.is_saturated = need.is_saturated;
         let rests = followers.max(need.times_less_room.saturating_mul(2).min(MAX_RESTS));
         let begins = need.is_urgent && self.late_periods >= LATE_PERIODS;
         if begins {
@@ -123,6 +133,8 @@ pub(crate) struct Straggler {
     /// Where it stood then.
     progress: u64,
     periods_without_gain: u32,
+    /// In a row, in which it has been behind without catching up by itself.
+    helpless_periods: u32,
     /// Each attempt gives it a new chance.
     attempt_began: Option<Time>,
     /// When it last failed to gain on a node that was not congested. Then the fault is its own.
@@ -164,6 +176,13 @@ impl Straggler {
                 Some(_) => self.periods_without_gain.saturating_add(1),
                 None => 0,
             };
+            let gained = self.lag_entries.zip(lag_entries).map(|(before, now)| before.saturating_sub(now));
+            let taken = progress.saturating_sub(self.progress);
+            let is_helpless = |gained: u64| {
+                node.attempt_began.is_some() || gained.saturating_mul(TAKEN_PER_GAIN) < taken.max(1)
+            };
+            self.helpless_periods =
+                if gained.is_some_and(is_helpless) { self.helpless_periods.saturating_add(1) } else { 0 };
             (self.progress, self.lag_entries) = (progress, lag_entries);
         }
         let may_gain = self.periods_without_gain < PERIODS_TO_GAIN;
@@ -172,7 +191,7 @@ impl Straggler {
         }
         let is_excused = self.slow_at.is_none_or(|at| now - at > node.period * ATTEMPT_PERIODS);
         Need {
-            is_urgent: is_excused && is_urgent,
+            is_urgent: is_excused && is_urgent && self.helpless_periods >= PERIODS_TO_GAIN,
             is_hopeful: is_excused && may_gain && lag_entries.is_some(),
             ..Need::default()
         }
@@ -185,13 +204,18 @@ mod tests {
 
     /// For 20 s, a log's room takes four ticks to drain. Returns how often it was filled.
     fn fills(is_late: bool, lag_entries: impl Fn(u64) -> u64) -> u32 {
+        fills_with(false, 10, is_late, lag_entries)
+    }
+
+    /// The straggler takes so many entries in each tick.
+    fn fills_with(is_saturated: bool, taken: u64, is_late: bool, lag_entries: impl Fn(u64) -> u64) -> u32 {
         let (mut node, mut straggler) = (Congestion::default(), Straggler::default());
         let (mut fills, mut drained_at) = (0, 0);
         for tick in 0..800 {
             let now = Time::default() + Duration::from_millis(25 * tick);
             node.tick(now, Duration::from_secs(2));
-            let need = straggler.tick(now, &node, (0, Some(lag_entries(tick))), true);
-            node.decide(now, &need, tick < drained_at, 2);
+            let need = straggler.tick(now, &node, (taken * tick, Some(lag_entries(tick))), true);
+            node.decide(now, &Need { is_saturated, ..need }, tick < drained_at, 2);
             if tick >= drained_at && !node.is_waiting() {
                 (fills, drained_at) = (fills + 1, tick + 4);
                 node.answered(1000, is_late);
@@ -205,5 +229,11 @@ mod tests {
         assert_eq!(fills(false, |tick| 1000 - tick), 200);
         assert!((90..110).contains(&fills(true, |tick| 1000 - tick)));
         assert!((170..190).contains(&fills(true, |tick| 1000 + tick)));
+    }
+
+    #[test]
+    fn no_node_waits_for_a_straggler_that_catches_up_anyway_or_while_cpu_is_the_limit() {
+        assert_eq!(fills_with(false, 4, true, |tick| 1000 - tick), 200);
+        assert_eq!(fills_with(true, 10, true, |tick| 1000 - tick), 200);
     }
 }

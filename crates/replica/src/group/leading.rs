@@ -353,7 +353,13 @@ impl Replica {
         }
     }
 
-    fn hand_over(&mut self, cx: &mut Context, heir: ReplicaId) {
+    /// See [`Leader::other_stand_ins`].
+    pub(crate) fn other_stand_ins<'a>(&'a self, cx: &'a Context) -> Vec<&'a Member> {
+        let leader = self.leader.as_ref().filter(|_| self.may_change_members(cx));
+        leader.map_or(Vec::new(), |it| it.other_stand_ins(self.view(cx), &cx.links, &cx.delays))
+    }
+
+    pub(crate) fn hand_over(&mut self, cx: &mut Context, heir: ReplicaId) {
         cx.cover("leadership handed over");
         self.leader.iter_mut().for_each(|leader| leader.note_handover(cx.now, heir));
         self.engine.hand_over(heir);

@@ -210,6 +210,7 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.tick(cx, cx.delays.own().is_saturated);
             leader.throttle_pushes(view!(self, cx), log_rate);
+            leader.pace_replays(view!(self, cx), &cx.delays);
         }
         if self.engine.leader().is_some() {
             self.peers.count_silence(cx.limits.tick);

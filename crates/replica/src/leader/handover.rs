@@ -11,6 +11,9 @@ use super::Leader;
 use crate::link::{Delays, Links};
 use crate::view::View;
 
+/// A stand-in keeps the lead for so many [`crate::Limits::handover_delay`] at least, which outlasts a restart.
+const STAND_IN_DELAYS: u32 = 10;
+
 impl Leader {
     pub(crate) fn note_handover(&mut self, now: Time, heir: ReplicaId) {
         (self.last_handover, self.last_heir) = (now, Some(heir));
@@ -47,15 +50,7 @@ impl Leader {
         if view.env.stopping {
             return Some(best.id);
         }
-        // A handover holds up pushes for a moment, so it waits until both sides have been steady.
         let (delay, peer) = (view.env.limits.handover_delay, view.peers.get(best.id)?);
-        let is_as_good = view.wants_lead(best.id)
-            && (voters.is_about_as_quick(best.id, view.meta.id) || is_needed(view, delays, best))
-            && peer.bids.is_none_or(|it| it.allow_retry(view.env));
-        let steady = view.env.now - self.last_handover >= delay
-            && view.env.now - peer.fit_since? >= delay
-            && (is_as_good || view.is_leaving(&view.env.address))
-            && peer.returned.is_none_or(|at| view.env.now - at >= view.env.limits.reconnect_time + delay / 2);
         // When a node goes or comes, the voters do not all notice at once.
         let reaches_more = peer
             .reaches_more_since
@@ -63,7 +58,44 @@ impl Leader {
         let better = (reaches_more && rank(&best.node) < usize::MAX)
             || (rank(&best.node) == 0 && peer.prospects.unreached <= unreached)
             || (rank(&view.env.address) == usize::MAX && rank(&best.node) < usize::MAX);
-        (steady && better).then_some(best.id)
+        (better && self.may_pass_to(view, delays, best)).then_some(best.id)
+    }
+
+    /// If it has long led in place of the catalog's choice, which is away or behind: the voters that could do that as well.
+    pub(crate) fn other_stand_ins<'a>(
+        &self,
+        view: View<'a>,
+        links: &Links,
+        delays: &Delays,
+    ) -> Vec<&'a Member> {
+        let is_missed =
+            |node: &Address| *node != view.env.address && view.fit_voters().all(|it| it.node != *node);
+        if !view.target().first().is_some_and(is_missed)
+            || view.env.now - self.last_handover < view.env.limits.handover_delay * STAND_IN_DELAYS
+            || self.giving.is_filling()
+        {
+            return Vec::new();
+        }
+        let is_as_good = |voter: &&Member| {
+            !view.is_leaving(&voter.node)
+                && view.prospects_of(voter.id).unreached <= view.unreached_voters(links)
+                && self.may_pass_to(&view, delays, voter)
+        };
+        view.fit_voters().filter(is_as_good).collect()
+    }
+
+    /// A handover holds up pushes for a moment, so it waits until both sides have been steady.
+    fn may_pass_to(&self, view: &View, delays: &Delays, heir: &Member) -> bool {
+        let (now, limits) = (view.env.now, &view.env.limits);
+        let (delay, Some(peer)) = (limits.handover_delay, view.peers.get(heir.id)) else { return false };
+        let is_as_good = view.wants_lead(heir.id)
+            && (view.voters(delays).is_about_as_quick(heir.id, view.meta.id)
+                || is_needed(view, delays, heir))
+            && peer.bids.is_none_or(|it| it.allow_retry(view.env));
+        now - self.last_handover >= delay
+            && peer.fit_since.is_some_and(|since| now - since >= delay)
+            && (is_as_good || view.is_leaving(&view.env.address))
+            && peer.returned.is_none_or(|at| now - at >= limits.reconnect_time + delay / 2)
     }
 }
 

@@ -36,7 +36,7 @@ use crate::asker::Asker;
 use crate::consensus::Impasses;
 use crate::context::Env;
 use crate::disk::Ticket;
-use crate::grants::{Followers, Inbox, Pipe, Stopwatch, Throttle};
+use crate::grants::{Followers, Inbox, Pipe, Replays, Stopwatch, Throttle};
 use crate::machine::{Machine, State};
 use crate::push::{Aging, Outcome, Proposal, Unanswered};
 use crate::split::Giving;
@@ -69,6 +69,7 @@ pub(crate) struct Leader {
     /// What is under way to a majority, and to each follower.
     majority: Pipe,
     followers: Followers,
+    replays: Replays,
     throttle: Throttle,
     stopwatch: Stopwatch,
     /// When it was elected, or last tried to hand over.
@@ -99,6 +100,7 @@ impl Leader {
             impasses: Impasses::default(),
             majority: Pipe::default(),
             followers: Followers::default(),
+            replays: Replays::default(),
             throttle: Throttle::default(),
             stopwatch: Stopwatch::default(),
             last_handover: now,

@@ -8,7 +8,9 @@ use embedps_protocol::{Entry, ReplicaId};
 use super::Leader;
 use super::bounds::pipe_bounds;
 use crate::consensus::{MAX_APPENDS_IN_FLIGHT, max_append_bytes};
-use crate::view::View;
+use crate::grants::Pressure;
+use crate::link::Delays;
+use crate::view::{Peer, View};
 
 impl Leader {
     /// How many times the usual bytes are sent, or read back, at once. A follower must not be the limit where the majority has more room.
@@ -21,16 +23,30 @@ impl Leader {
         self.followers.confirm(follower);
     }
 
+    /// At each tick. See [`crate::grants::Replays`]. A follower that a majority needs is never paced.
+    pub(crate) fn pace_replays(&mut self, view: &View, delays: &Delays) {
+        let (strain, limits) = (&delays.strain, &view.env.limits);
+        let pressure = Pressure::of(strain, delays.own().is_saturated, limits);
+        let keeps_up = |id| {
+            let is_heard = |peer: &Peer| peer.heard_within(limits.straggler_timeout, view.env.now);
+            id == view.meta.id
+                || (view.peers.get(id).is_some_and(is_heard) && view.engine.matched(id) >= view.meta.commit)
+        };
+        let followers = view.members().others(view.meta.id).map(|it| (it.id, view.engine.matched(it.id)));
+        let dispensable = followers.filter(|(id, confirmed)| {
+            !view.is_level(*id)
+                && lags(view, *id, *confirmed)
+                && view.members().is_majority(|other| other != *id && keeps_up(other))
+        });
+        self.replays.tick(pressure, view.log().last().index, dispensable);
+    }
+
     /// How many appends may be on their way to a follower that has the log up to `confirmed`.
     pub(crate) fn window_for(&self, view: &View, follower: ReplicaId, confirmed: u64) -> usize {
         let (log, windows) = (view.log(), self.windows(view));
         let syncing = if view.is_durable { self.followers.appends_for(follower) } else { usize::MAX };
         let newest_bytes = log.cached_after(log.synced.saturating_sub(1)).next().map_or(1, Entry::cost_bytes);
-        let backlog_bytes = view.peers.get(follower).and_then(|peer| peer.backlog_bytes);
-        let backlog_bytes = backlog_bytes.unwrap_or(view.env.backlog_bytes());
-        let lags = log.cached_bytes_after(confirmed) > view.env.replication_bytes().min(backlog_bytes)
-            || confirmed.saturating_add(1) < log.cached_from();
-        if !lags {
+        if !lags(view, follower, confirmed) {
             let window =
                 (view.env.replication_bytes() / newest_bytes).clamp(2, MAX_APPENDS_IN_FLIGHT) * windows;
             return window.min(syncing);
@@ -40,10 +56,14 @@ impl Leader {
         let sizes =
             log.append_sizes(confirmed, full_bytes).chain(std::iter::repeat(full_bytes.max(newest_bytes)));
         let sizes = sizes.take(syncing.min(MAX_APPENDS_IN_FLIGHT * windows));
+        let due_bytes =
+            self.replays.entries_due(follower, confirmed).map(|due| due.saturating_mul(newest_bytes));
+        let backlog_bytes = room_of(view, follower);
         let (mut appends, mut bytes) = (0, 0);
         for append_bytes in sizes {
             // A follower takes an append, however large, unless those before it have filled its room.
             if bytes > backlog_bytes
+                || due_bytes.is_some_and(|due| bytes >= due)
                 || (bytes >= view.env.replication_bytes() * windows && appends >= 2 * windows)
             {
                 break;
@@ -52,4 +72,15 @@ impl Leader {
         }
         appends
     }
+}
+
+/// The bytes of entries that the follower has room for.
+fn room_of(view: &View, follower: ReplicaId) -> usize {
+    view.peers.get(follower).and_then(|peer| peer.backlog_bytes).unwrap_or(view.env.backlog_bytes())
+}
+
+/// Whether it lacks more than can be sent at once.
+fn lags(view: &View, follower: ReplicaId, confirmed: u64) -> bool {
+    view.log().cached_bytes_after(confirmed) > view.env.replication_bytes().min(room_of(view, follower))
+        || confirmed.saturating_add(1) < view.log().cached_from()
 }

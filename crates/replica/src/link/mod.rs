@@ -36,7 +36,7 @@ use self::probes::Probes;
 use self::relayed_payloads::RelayedPayloads;
 pub(crate) use self::rounds::tick_of;
 pub(crate) use self::rounds::{Rounds, is_no_earlier};
-pub(crate) use self::strain::{Reading, STRAINED_PERCENT};
+pub(crate) use self::strain::{BUSY_PERCENT, Reading, STRAINED_PERCENT, Strain};
 pub(crate) use self::turns::Streak;
 use self::turns::Turns;
 use crate::Limits;

@@ -10,6 +10,8 @@ use embedps_protocol::Time;
 const MEAN_SPAN: Duration = Duration::from_secs(1);
 /// A node that is less busy than this answers quickly.
 pub(crate) const STRAINED_PERCENT: u8 = 80;
+/// A node that is less busy than this has the time for any replay.
+pub(crate) const BUSY_PERCENT: u8 = 50;
 /// A node that has refused all pulls takes them again below this. Workers hear of either change only with their next step.
 const RELAXED_PERCENT: u8 = 55;
 /// Being busy ends at 100%. So each second of backlog counts as this much more, up to a bound.
@@ -32,6 +34,7 @@ pub(crate) struct Reading {
 pub(crate) struct Strain {
     at: Time,
     busy_percent: f64,
+    wait: Duration,
     backlog: Duration,
     /// When some replica last could not answer pulls.
     stale_at: Time,
@@ -48,6 +51,7 @@ impl Strain {
         self.busy_percent_s += f64::from(reading.busy_percent) * span.as_secs_f64();
         self.announced_for_s += span.as_secs_f64();
         self.busy_percent += (f64::from(reading.busy_percent) - self.busy_percent) * weight;
+        self.wait = reading.wait;
         self.backlog = self.backlog.mul_f64(1.0 - weight) + reading.wait.mul_f64(weight);
         let bar = if self.wants_no_pulls { RELAXED_PERCENT } else { STRAINED_PERCENT };
         self.wants_no_pulls = reading.is_slow_in_crowd && self.percent() >= bar;
@@ -59,6 +63,11 @@ impl Strain {
     /// Since the last call. The catalog divides it by the rows of that same time, which is five seconds in a large cluster.
     pub(crate) fn take_mean_busy_percent(&mut self) -> u8 {
         (std::mem::take(&mut self.busy_percent_s) / std::mem::take(&mut self.announced_for_s)).round() as u8
+    }
+
+    /// Of its oldest request, at the last tick.
+    pub(crate) fn wait(&self) -> Duration {
+        self.wait
     }
 
     pub(crate) fn backlog(&self) -> Duration {

@@ -23,6 +23,7 @@ mod requests;
 mod roll_call;
 mod seeds;
 mod spreading;
+mod stand_ins;
 mod stopping;
 mod strangers;
 mod tree;

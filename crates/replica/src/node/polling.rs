@@ -150,6 +150,7 @@ impl Node {
         self.tell_of_new_leads();
         self.keep_within_bounds();
         self.wait_for_stragglers();
+        self.share_stand_ins();
         self.pace_copies();
         self.tell_of_hold_ups();
         self.review_remains();

@@ -30,7 +30,8 @@ pub(super) struct SmallEntries {
 
 impl Node {
     pub(super) fn wait_for_stragglers(&mut self) {
-        let (cx, mut need) = (&mut self.cx, Need::default());
+        let cx = &mut self.cx;
+        let mut need = Need { is_saturated: cx.delays.own().is_saturated, ..Need::default() };
         cx.congestion.tick(cx.now, cx.limits.congestion_period);
         self.replicas.values_mut().for_each(|replica| replica.follow_stragglers(cx, &mut need));
         let is_busy = self.replicas.values().any(|replica| replica.has_entries_under_way());

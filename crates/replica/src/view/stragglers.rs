@@ -54,6 +54,7 @@ impl Peers {
             let could_do_more = !voters.is_saturated(member.id);
             need.is_urgent |= own.is_urgent && could_do_more;
             need.is_hopeful |= own.is_hopeful && could_do_more;
+            need.is_saturated |= !is_behind && !could_do_more;
             // Nearby, a little less room than this node's is enough.
             let distance = voters.extra_distance(member.id);
             let is_near = distance <= env.limits.turn / 2;

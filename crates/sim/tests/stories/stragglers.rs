@@ -255,21 +255,41 @@ fn a_congested_node_slows_its_own_shards_for_a_copy_of_another() {
 
 #[test]
 fn the_pace_of_a_brownout_is_not_kept_for_a_follower_that_returned_during_it() {
-    for brownout_bytes_per_s in [NARROW_BYTES_PER_S / 10.0, NARROW_BYTES_PER_S] {
+    // With a wider link than the majority's it would catch up by itself, and not be waited for.
+    for [fast_share, slow_share] in [[0.1, 0.075], [1.0, 1.0]] {
         tell(busy_with_a_fixed_leader, |world| {
             let [leader, fast, slow] = cast(world);
             world.crash(slow);
             let usual = entries_in(world, ms(10_000));
-            world.narrow(leader, fast, brownout_bytes_per_s);
-            world.narrow(leader, slow, NARROW_BYTES_PER_S);
+            world.narrow(leader, fast, NARROW_BYTES_PER_S * fast_share);
+            world.narrow(leader, slow, NARROW_BYTES_PER_S * slow_share);
             world.start(slow);
             assert!(world.run_until(ms(10_000), |world| world.coverage().contains_key(WAITS)));
             world.narrow(leader, fast, f64::INFINITY);
+            world.narrow(leader, slow, NARROW_BYTES_PER_S);
             world.run_for(ms(5000));
             let afterwards = entries_in(world, ms(10_000));
             assert!(afterwards > usual / 3, "{afterwards} entries, against {usual} before");
         });
     }
+}
+
+#[test]
+fn a_congested_leader_does_not_wait_for_a_follower_that_catches_up_anyway() {
+    tell(busy_with_a_fixed_leader, |world| {
+        let [leader, fast, slow] = cast(world);
+        world.crash(slow);
+        let usual = entries_in(world, ms(10_000));
+        world.narrow(leader, fast, NARROW_BYTES_PER_S / 10.0);
+        world.narrow(leader, slow, NARROW_BYTES_PER_S);
+        world.start(slow);
+        world.run_for(ms(10_000));
+        assert!(!world.coverage().contains_key(WAITS));
+        world.narrow(leader, fast, f64::INFINITY);
+        world.run_for(ms(5000));
+        let afterwards = entries_in(world, ms(10_000));
+        assert!(afterwards > usual / 3, "{afterwards} entries, against {usual} before");
+    });
 }
 
 #[test]

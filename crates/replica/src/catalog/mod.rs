@@ -9,6 +9,7 @@ mod reservations;
 mod roster;
 mod shared_disks;
 mod silences;
+mod split_ranges;
 mod split_watch;
 mod splits;
 mod steward;

@@ -12,7 +12,7 @@ use embedps_protocol::peer::Announcement;
 use embedps_protocol::{Address, Change, ClusterMap, RestoreStep, ShardId};
 use embedps_table::{Portion, Rate, Table, TableSpec};
 
-use super::splits::narrowest_width;
+use super::split_ranges::narrowest_width;
 
 /// Every map and every copy carries them all.
 const MAX_TABLES: usize = 4096;

@@ -34,7 +34,7 @@ pub(crate) struct Obstacle {
     pub(crate) is_avoidable: bool,
 }
 
-struct Lasting {
+struct LastingObstacle {
     obstacle: Obstacle,
     span: Duration,
     avoidable_span: Duration,
@@ -43,7 +43,7 @@ struct Lasting {
 /// Lives as long as one term of leadership.
 #[derive(Default)]
 pub(crate) struct Impasses {
-    lasting: Vec<Lasting>,
+    lasting: Vec<LastingObstacle>,
     calm_span: Duration,
 }
 
@@ -61,14 +61,14 @@ impl Impasses {
             let earlier = before.iter().find(|it| (it.obstacle.impasse, it.obstacle.reached) == same);
             let (span, avoidable) = earlier.map(|it| (it.span, it.avoidable_span)).unwrap_or_default();
             let avoidable_span = avoidable + limits.tick * u32::from(obstacle.is_avoidable);
-            Lasting { obstacle, span: span + limits.tick, avoidable_span }
+            LastingObstacle { obstacle, span: span + limits.tick, avoidable_span }
         }));
         self.calm_span =
             if self.current(limits).is_some() { Duration::ZERO } else { self.calm_span + limits.tick };
         if self.calm_span >= patience.span(limits) * CALM_PATIENCES {
             patience.doublings = 0;
         }
-        let is_due = |it: &&mut Lasting| {
+        let is_due = |it: &&mut LastingObstacle| {
             it.obstacle.is_avoidable && it.avoidable_span >= patience.span(limits) + it.obstacle.allowance
         };
         let due = self.lasting.iter_mut().find(is_due)?;
@@ -78,7 +78,8 @@ impl Impasses {
 
     /// What operators are told, from half the least patience on.
     pub(crate) fn current(&self, limits: &Limits) -> Option<Impasse> {
-        let has_lasted = |it: &&Lasting| it.span >= limits.leader_patience / 2 + it.obstacle.allowance;
+        let has_lasted =
+            |it: &&LastingObstacle| it.span >= limits.leader_patience / 2 + it.obstacle.allowance;
         self.lasting.iter().find(has_lasted).map(|it| it.obstacle.impasse)
     }
 }
@@ -111,13 +112,13 @@ impl Patience {
 
 /// Keeps the lead from going straight back to a replica that gave way. As a follower it may well look sound.
 #[derive(Default)]
-pub(crate) struct Retreat {
+pub(crate) struct CampaignBackoff {
     stands_from: Option<Time>,
     wants_lead_from: Option<Time>,
     relapses: u32,
 }
 
-impl Retreat {
+impl CampaignBackoff {
     pub(crate) fn begin(&mut self, now: Time, limits: &Limits) {
         let memory = limits.slow_memory * (1 << MAX_RELAPSES);
         let is_relapse = self.wants_lead_from.is_some_and(|from| now < from + memory);

@@ -16,7 +16,7 @@ pub(crate) use self::election::{ElectionTimer, Situation, timeout};
 pub(crate) use self::engine::{
     Decisions, Engine, MAX_APPENDS_IN_FLIGHT, Role, is_sound, is_valid_id, max_append_bytes,
 };
-pub(crate) use self::impasses::{Impasses, Obstacle, Patience, Retreat};
+pub(crate) use self::impasses::{CampaignBackoff, Impasses, Obstacle, Patience};
 pub(crate) use self::log::Log;
 pub(crate) use self::stalls::{Sighting, Stalls};
 pub(crate) use self::voters::Voters;

@@ -2,8 +2,8 @@
 //!
 //! Raft decides who wins, so nothing here bears on safety, except that only an [eligible](Trust::is_eligible) replica stands.
 
-mod arrears;
 mod detours;
+mod oldest_work;
 #[cfg(test)]
 mod tests;
 
@@ -13,9 +13,9 @@ use embedps_protocol::peer::{Complaint, Prospects};
 use embedps_protocol::{Member, ReplicaId, ShardId, Time};
 use embedps_table::mix;
 
-pub(crate) use self::arrears::Arrears;
 pub(crate) use self::detours::{Detours, try_lane_to_leader};
-use crate::consensus::{Complaints, ElectionTimer, Patience, Retreat, Situation, Voters};
+pub(crate) use self::oldest_work::OldestPendingWork;
+use crate::consensus::{CampaignBackoff, Complaints, ElectionTimer, Patience, Situation, Voters};
 use crate::context::Env;
 use crate::link::{Delays, Links};
 use crate::trust::{StartupWait, Trust};
@@ -31,7 +31,7 @@ pub(crate) struct Elections {
     timer: ElectionTimer,
     complaints: Complaints,
     patience: Patience,
-    retreat: Retreat,
+    campaign_backoff: CampaignBackoff,
     /// If the term is still this when the replica is able to, it stands without waiting for a timeout.
     stand_in_term: Option<u64>,
     last_leader: Option<ReplicaId>,
@@ -50,7 +50,7 @@ impl Elections {
     /// The leader that it follows has said this of itself.
     pub(crate) fn follow(&mut self, prospects: Prospects) {
         self.patience = Patience::new(prospects.doublings);
-        self.retreat.note_successor();
+        self.campaign_backoff.note_successor();
     }
 
     /// At each tick.
@@ -124,8 +124,8 @@ impl Elections {
     }
 
     /// The replica gives the lead up. Returns how often the next leader's patience is to be doubled.
-    pub(crate) fn retreat(&mut self, env: &Env) -> u8 {
-        self.retreat.begin(env.now, &env.limits);
+    pub(crate) fn campaign_backoff(&mut self, env: &Env) -> u8 {
+        self.campaign_backoff.begin(env.now, &env.limits);
         self.patience.doublings() + 1
     }
 
@@ -138,7 +138,7 @@ impl Elections {
         trust.is_eligible(view)
             && view.log().synced == view.log().last().index
             && !arrival.forbids_standing()
-            && !self.retreat.forbids_standing(view.env.now)
+            && !self.campaign_backoff.forbids_standing(view.env.now)
     }
 
     /// How many voters should stand before this one. The catalog's choice comes first, and the rest in an order that
@@ -160,7 +160,7 @@ impl Elections {
 
     /// Whether this replica should let the others stand first.
     fn is_poor_candidate(&self, view: &View) -> bool {
-        self.retreat.declines_lead(view.env.now) || view.is_log_full()
+        self.campaign_backoff.declines_lead(view.env.now) || view.is_log_full()
     }
 
     /// What this replica tells the others.
@@ -184,7 +184,7 @@ impl Elections {
             wants_lead: can_write
                 && votes_in_time
                 && members.is_majority(writes)
-                && !self.retreat.declines_lead(view.env.now),
+                && !self.campaign_backoff.declines_lead(view.env.now),
             needs_no_leader,
             is_unled: needs_no_leader && leader.is_none() && trust.is_eligible(view),
             cannot_relay: detours.cannot_relay(view, links),

@@ -37,6 +37,6 @@ fn it_wants_the_lead_if_a_majority_can_write_and_it_has_not_just_given_way() {
     assert!(!wants_lead(&mut scene, &elections));
     scene.hear(2);
     assert!(wants_lead(&mut scene, &elections));
-    elections.retreat(&scene.env);
+    elections.campaign_backoff(&scene.env);
     assert!(!wants_lead(&mut scene, &elections));
 }

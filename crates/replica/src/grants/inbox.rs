@@ -19,28 +19,30 @@ use std::time::Duration;
 
 use embedps_protocol::{PushTag, SessionId, Time};
 
-use super::line::Line;
+use super::fair_queue::FairQueue;
 use crate::asker::REQUEST_COST_BYTES;
 use crate::reserve::{Loan, Promise, Reserve};
 
-/// What a waiting offer takes.
+/// The memory that a waiting offer takes.
 const OFFER_BYTES: usize = 512;
-/// However small the inbox, so many offers may wait.
+/// However small the inbox is, this many offers may wait.
 const MIN_OFFERS: usize = 16;
-/// To offer less than this costs more than to send it. A node that is short of CPU would never get out of its offers.
+/// The least standing grant. Offering less costs more than sending it, and a node that is short of CPU would spend all its time on
+/// offers.
 const MIN_CREDIT_BYTES: usize = 4 << 10;
-/// Nor is it worth offering a session's next two pushes, up to this. Their grants would lapse while they wait in the sockets.
+/// A standing grant also covers a session's next two pushes, up to this size. Grants for such small pushes would lapse while they
+/// wait in the sockets.
 const MAX_PAIR_BYTES: usize = 64 << 10;
 /// Smaller offers pass a larger one only for this long. At a slow shard, equal bytes would keep it waiting for many rounds.
 const OVERDUE_AFTER: Duration = Duration::from_secs(8);
-/// See [`Inbox::trusts_until`]. It is so many times the delay of that push.
+/// See [`Inbox::trusts_until`]. That trust lasts this many times as long as the late push took.
 const TRUSTED_DELAYS: u32 = 8;
 /// See [`WaitingOffer::answers`].
 const MAX_TRUST_DOUBLINGS: u32 = 4;
 
-/// Grants that are excused age so many times more slowly. They lapse in the end, since other shards may be what keeps the node busy.
+/// Excused grants age this many times more slowly. They lapse in the end, since other shards may be what keeps the node busy.
 const EXCUSED_SLOWDOWN: u32 = 16;
-/// Waiting pushes count for at most what the shard saves in so many periods, so that one which stalls holds up no other.
+/// Waiting pushes count for at most what the shard saves in this many periods, so that a shard that stalls holds up no other.
 const COUNTED_PERIODS: usize = 8;
 
 /// Who is served in turn. Commands that belong to no session share one turn.
@@ -48,21 +50,21 @@ pub(crate) type Pusher = Option<SessionId>;
 
 #[derive(Clone, Copy)]
 pub(crate) struct InboxBounds {
-    /// Of all that waits. A request of more than half of this also borrows from the node's reserve.
+    /// The bound on all that waits. A request of more than half of this also borrows from the node's reserve.
     pub(crate) bytes: usize,
     /// How long room is kept for a push that has been granted.
     pub(crate) grant_lifetime: Duration,
-    /// So many leaders share what each session may always send unasked.
+    /// How many leaders share the bytes that each session may always send unasked.
     pub(crate) sharers: usize,
 }
 
 /// The granted pushes that are not yet in the log, of one leader or of all on a node.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Commitments {
-    /// Those that have not arrived, and the most sessions that owe them to one leader.
+    /// The bytes that have yet to arrive, and the most sessions that owe them to one leader.
     pub(crate) awaited_bytes: usize,
     pub(crate) clients: usize,
-    /// Those that have.
+    /// The bytes that have arrived, and wait for the log.
     pub(crate) waiting_bytes: usize,
     /// What has lately been saved in one [`crate::Limits::rate_period`].
     pub(crate) saved_bytes: usize,
@@ -110,14 +112,14 @@ struct Waiting<R> {
 
 /// Holds requests `R`, and the offers of askers `A`.
 pub(crate) struct Inbox<A, R> {
-    requests: Line<Pusher, Waiting<R>>,
-    offers: Line<SessionId, WaitingOffer<A>>,
-    /// Whose pushes have not arrived.
+    requests: FairQueue<Pusher, Waiting<R>>,
+    offers: FairQueue<SessionId, WaitingOffer<A>>,
+    /// The grants whose pushes have not arrived.
     grants: BTreeMap<SessionId, Grant>,
-    /// Of those, and of the granted pushes that wait.
+    /// The bytes of those grants, and of the granted pushes that wait.
     granted_bytes: usize,
     unasked_bytes: usize,
-    /// Whose grants have lately lapsed, and when those were made.
+    /// The sessions whose grants have lately lapsed, and when those grants were made.
     lapsed: BTreeMap<SessionId, Time>,
     /// When a granted push last arrived, in time or not, and when the newest grant was made that has been used.
     last_use: Option<(Time, Time)>,
@@ -158,7 +160,7 @@ impl InboxBounds {
 }
 
 impl<A: Copy, R> Inbox<A, R> {
-    /// Says whether there was room.
+    /// Queues a request, against its grant if it has one. Returns whether there was room.
     pub(crate) fn take_in(
         &mut self,
         now: Time,
@@ -232,8 +234,8 @@ impl<A: Copy, R> Inbox<A, R> {
         None
     }
 
-    /// Returns the askers who are to offer again.
-    pub(crate) fn doubt_offers(&mut self, now: Time, bounds: InboxBounds) -> Vec<A> {
+    /// After a grant has lapsed unused, finds the offers whose clients may be gone too. Returns their askers, who must offer again.
+    pub(crate) fn revalidate_offers(&mut self, now: Time, bounds: InboxBounds) -> Vec<A> {
         if !std::mem::take(&mut self.is_starved) {
             return Vec::new();
         }
@@ -334,12 +336,12 @@ impl<A: Copy, R> Inbox<A, R> {
         share_bytes.max(least_bytes.min(bounds.half_bytes() / 8)).min(bounds.half_bytes()) as u64
     }
 
-    /// The node has had no time to spare for so long.
+    /// Slows the aging of grants for a `span` in which the node had no time to spare.
     pub(crate) fn excuse(&mut self, span: Duration) {
         self.excuse_since(Time::default(), span);
     }
 
-    /// For so long, if granted pushes keep arriving. The others are then most likely on the same narrow link.
+    /// As [`Self::excuse`], but only if granted pushes keep arriving. The others are then most likely on the same narrow link.
     pub(crate) fn excuse_if_receiving(&mut self, now: Time, span: Duration, bounds: InboxBounds) {
         if let Some((_, newest)) = self.last_use.filter(|(at, _)| now - *at < bounds.grant_lifetime) {
             let since_start = (newest - Time::default()).saturating_sub(bounds.grant_lifetime);
@@ -378,7 +380,7 @@ impl<A: Copy, R> Inbox<A, R> {
         self.requests.next().is_some()
     }
 
-    /// Of the requests that wait.
+    /// The size of the requests that wait.
     pub(crate) fn bytes(&self) -> usize {
         self.requests.bytes()
     }
@@ -499,7 +501,7 @@ mod tests {
         (0..1000).for_each(|client| offer(&mut inbox, client, 20 << 20));
         assert_eq!(granted(&mut inbox, at(0)), [0, 1]);
         inbox.tick(at(1), Duration::ZERO);
-        assert_eq!(inbox.doubt_offers(at(1), BOUNDS), Vec::from_iter(2..1000));
+        assert_eq!(inbox.revalidate_offers(at(1), BOUNDS), Vec::from_iter(2..1000));
         [800, 400].into_iter().for_each(|client| offer(&mut inbox, client, 20 << 20));
         assert_eq!((granted(&mut inbox, at(1)), granted(&mut inbox, at(2))), (vec![], vec![400, 800]));
         assert_eq!(inbox.oldest(), None);
@@ -526,7 +528,7 @@ mod tests {
             assert!(inbox.grant(now, BOUNDS, &reserve).is_some());
             now = now + BOUNDS.grant_lifetime;
             inbox.tick(now, Duration::ZERO);
-            let askers = inbox.doubt_offers(now, BOUNDS);
+            let askers = inbox.revalidate_offers(now, BOUNDS);
             askers.iter().for_each(|client| offer_at(&mut inbox, now, *client, 40 << 20));
             !askers.is_empty()
         });
@@ -540,7 +542,7 @@ mod tests {
         while inbox.grant(now, BOUNDS, &reserve).is_some() {}
         assert!(inbox.take_in(now, (Some(session(1)), 20 << 20, 1), BOUNDS, &reserve));
         inbox.tick(now + BOUNDS.grant_lifetime, Duration::ZERO);
-        assert!(inbox.doubt_offers(now + BOUNDS.grant_lifetime, BOUNDS).is_empty());
+        assert!(inbox.revalidate_offers(now + BOUNDS.grant_lifetime, BOUNDS).is_empty());
     }
 
     #[test]

@@ -17,8 +17,8 @@ use crate::transfer::deadlines::{Debt, needed_pace};
 
 /// A member is heeded unless the majority is usually this many times as fast.
 const MAX_SLOWNESS: u64 = 4;
-/// Multiples of the usual rate. The first lets a replica catch up. Without the second, a burst would use up the room
-/// that the rest of the round needs.
+/// The least and the most rate, as multiples of the usual one. The least lets a replica catch up. Without the most, a burst would
+/// use up the room that the rest of the round needs.
 const LEAST_RATE: f64 = 0.25;
 const MOST_RATE: f64 = 1.25;
 /// Nothing is slowed until this share of the log waits for checkpoints.
@@ -27,12 +27,12 @@ const FREE_SHARE: f64 = 0.25;
 const USED_SHARE: f64 = 0.9375;
 /// This share of the rate is divided equally, and the rest by what each shard has lately logged.
 const EQUAL_SHARE: f64 = 0.25;
-/// What "lately" means.
+/// The number of ticks over which a shard's recent bytes fade.
 const MEMORY_TICKS: f64 = 32.0;
 /// Checkpoints wait for no credit while the log takes this share of its rate.
 const HURRY_SHARE: f64 = 0.75;
 
-/// Of a node.
+/// Works out how fast one node's log may grow, and each shard's part of that.
 #[derive(Default)]
 pub(crate) struct LogPace {
     /// Of each shard's entries, and of the whole log. They fade with each tick.
@@ -82,7 +82,7 @@ impl LogPace {
             .is_some_and(|rate| self.log_bytes > rate * HURRY_SHARE * MEMORY_TICKS * tick.as_secs_f64())
     }
 
-    /// For one of so many shards.
+    /// The rate for one shard of a node that has `shards` of them.
     pub(crate) fn rate_of(&self, shard: ShardId, shards: usize) -> LogRate {
         let used = self.shard_bytes.get(&shard).map_or(0.0, |bytes| bytes / self.log_bytes.max(*bytes));
         let share = EQUAL_SHARE / shards.max(1) as f64 + (1.0 - EQUAL_SHARE) * used;

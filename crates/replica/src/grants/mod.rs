@@ -6,9 +6,9 @@
 //! [`stragglers`] says when a majority is not enough to go on, [`replays`] when a follower that is behind must wait for the
 //! pushes, and [`log_pace`] how fast the logs can be freed.
 
+mod fair_queue;
 mod followers;
 mod inbox;
-mod line;
 mod log_pace;
 mod openings;
 mod pipe;
@@ -23,4 +23,4 @@ pub(crate) use self::openings::Openings;
 pub(crate) use self::pipe::{Pipe, PipeBounds};
 pub(crate) use self::replays::{Pressure, Replays};
 pub(crate) use self::stopwatch::Stopwatch;
-pub(crate) use self::stragglers::{Congestion, Need, PERIODS_TO_GAIN, Straggler};
+pub(crate) use self::stragglers::{Congestion, PERIODS_TO_GAIN, Straggler, StragglerNeed};

@@ -38,13 +38,13 @@ struct Sent {
 pub(crate) struct Pipe {
     sent: VecDeque<Sent>,
     bytes: usize,
-    /// Of what is under way, or was in this period.
+    /// The largest entry that is under way, or was in this period.
     largest_bytes: usize,
     period_began: Time,
     confirmed_bytes: usize,
-    /// In the period before.
+    /// The bytes that were confirmed in the period before.
     earlier_bytes: usize,
-    /// Of this cycle so far, and the least delay of a confirmation in them.
+    /// How many periods this cycle has had, and the least delay of a confirmation in them.
     periods: u32,
     least_delay: Option<Duration>,
     /// The least delay of the cycle before.
@@ -55,7 +55,7 @@ impl Pipe {
     pub(crate) fn room_bytes(&self, bounds: PipeBounds) -> usize {
         let period_bytes = self.period_bytes() as f64;
         let bytes_in = |time: Duration| period_bytes * time.div_duration_f64(bounds.period).min(1.0);
-        // Two at a time, however large they are, so that one travels while the other is worked on.
+        // There is room for two entries however large they are, so that one travels while the other is worked on.
         let usual_bytes =
             bounds.working_bytes.max(2 * self.largest_bytes) as f64 + bytes_in(bounds.travel_time);
         let far_bytes =

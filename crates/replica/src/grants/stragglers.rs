@@ -19,11 +19,11 @@ use embedps_protocol::Time;
 
 /// A node is congested if most bytes were late in this many periods in a row. A fault makes only one late.
 const LATE_PERIODS: u32 = 2;
-/// A period is calm if less than one byte in so many was late.
+/// A period is calm if less than one byte in this many was late.
 const CALM_SHARE: usize = 16;
 /// An attempt to let stragglers catch up ends with a calm period, or after this many.
 const ATTEMPT_PERIODS: u32 = 15;
-/// For a straggler with little room, a node rests up to so many times as long as it works.
+/// For a straggler with little room, a node rests up to this many times as long as it works.
 const MAX_RESTS: u32 = 16;
 /// A straggler that has not gained in this many periods in a row is not waited for.
 pub(crate) const PERIODS_TO_GAIN: u32 = 2;
@@ -32,10 +32,10 @@ const TAKEN_PER_GAIN: u64 = 8;
 
 /// What a node's stragglers ask of it at one tick.
 #[derive(Default)]
-pub(crate) struct Need {
-    /// One is too far behind to serve.
+pub(crate) struct StragglerNeed {
+    /// A straggler is too far behind to serve.
     pub(crate) is_urgent: bool,
-    /// One is behind, and has not yet failed to gain.
+    /// A straggler is behind, and has not yet failed to gain.
     pub(crate) is_hopeful: bool,
     /// If one that is behind has less room for entries than this node: how many times less, rounded up.
     pub(crate) times_less_room: u32,
@@ -44,7 +44,7 @@ pub(crate) struct Need {
 }
 
 #[derive(Clone, Copy, Default)]
-enum Gate {
+enum WaitPhase {
     #[default]
     Open,
     Draining {
@@ -55,7 +55,7 @@ enum Gate {
     },
 }
 
-/// Of a node, whose leaders share its link.
+/// Whether a node's link is congested. All its leaders share that link.
 #[derive(Default)]
 pub(crate) struct Congestion {
     period: Duration,
@@ -65,12 +65,12 @@ pub(crate) struct Congestion {
     late_bytes: usize,
     /// Whether a straggler was short of room in this period.
     is_cramped: bool,
-    /// See [`Need::is_saturated`].
+    /// See [`StragglerNeed::is_saturated`].
     is_saturated: bool,
     was_calm: bool,
     late_periods: u32,
     attempt_began: Option<Time>,
-    gate: Gate,
+    gate: WaitPhase,
 }
 
 impl Congestion {
@@ -98,7 +98,7 @@ impl Congestion {
     }
 
     /// Follows each tick. `is_busy` says whether any leader has entries under way. Returns whether an attempt begins.
-    pub(crate) fn decide(&mut self, now: Time, need: &Need, is_busy: bool, followers: u32) -> bool {
+    pub(crate) fn decide(&mut self, now: Time, need: &StragglerNeed, is_busy: bool, followers: u32) -> bool {
         self.is_cramped |= need.times_less_room > 0;
         self.is_saturated = need.is_saturated;
         let rests = followers.max(need.times_less_room.saturating_mul(2).min(MAX_RESTS));
@@ -107,13 +107,13 @@ impl Congestion {
             (self.attempt_began, self.late_periods) = (Some(now), 0);
         }
         self.gate = match self.gate {
-            _ if !need.is_hopeful || self.attempt_began.is_none() => Gate::Open,
-            Gate::Open if is_busy => Gate::Draining { since: now },
+            _ if !need.is_hopeful || self.attempt_began.is_none() => WaitPhase::Open,
+            WaitPhase::Open if is_busy => WaitPhase::Draining { since: now },
             // A shard that has lost its majority never drains.
-            Gate::Draining { since } if !is_busy || now - since >= self.period / 2 => {
-                Gate::Resting { until: now + ((now - since) * rests).min(self.period / 2 * followers) }
+            WaitPhase::Draining { since } if !is_busy || now - since >= self.period / 2 => {
+                WaitPhase::Resting { until: now + ((now - since) * rests).min(self.period / 2 * followers) }
             }
-            Gate::Resting { until } if now >= until => Gate::Open,
+            WaitPhase::Resting { until } if now >= until => WaitPhase::Open,
             gate => gate,
         };
         begins
@@ -121,7 +121,7 @@ impl Congestion {
 
     /// Whether the node's leaders must let no push into their logs now.
     pub(crate) fn is_waiting(&self) -> bool {
-        !matches!(self.gate, Gate::Open)
+        !matches!(self.gate, WaitPhase::Open)
     }
 }
 
@@ -145,7 +145,7 @@ pub(crate) struct Straggler {
 }
 
 impl Straggler {
-    /// At each tick. Returns for how many it has been behind the best peer.
+    /// Call it at each tick. Returns for how many ticks the replica has been behind the best peer.
     pub(crate) fn trail(&mut self, progress: u64, best: u64) -> usize {
         self.trailing_ticks += 1;
         if progress >= self.awaited_index {
@@ -161,7 +161,7 @@ impl Straggler {
         node: &Congestion,
         (progress, lag_entries): (u64, Option<u64>),
         is_urgent: bool,
-    ) -> Need {
+    ) -> StragglerNeed {
         if std::mem::replace(&mut self.attempt_began, node.attempt_began) != node.attempt_began {
             self.periods_without_gain = 0;
         }
@@ -190,10 +190,10 @@ impl Straggler {
             self.slow_at = Some(now);
         }
         let is_excused = self.slow_at.is_none_or(|at| now - at > node.period * ATTEMPT_PERIODS);
-        Need {
+        StragglerNeed {
             is_urgent: is_excused && is_urgent && self.helpless_periods >= PERIODS_TO_GAIN,
             is_hopeful: is_excused && may_gain && lag_entries.is_some(),
-            ..Need::default()
+            ..StragglerNeed::default()
         }
     }
 }
@@ -215,7 +215,7 @@ mod tests {
             let now = Time::default() + Duration::from_millis(25 * tick);
             node.tick(now, Duration::from_secs(2));
             let need = straggler.tick(now, &node, (taken * tick, Some(lag_entries(tick))), true);
-            node.decide(now, &Need { is_saturated, ..need }, tick < drained_at, 2);
+            node.decide(now, &StragglerNeed { is_saturated, ..need }, tick < drained_at, 2);
             if tick >= drained_at && !node.is_waiting() {
                 (fills, drained_at) = (fills + 1, tick + 4);
                 node.answered(1000, is_late);

@@ -100,7 +100,7 @@ impl Replica {
                     && (self.view(cx).is_backlogged()
                         || !self.take_room_for_append(cx, &message.entries)) =>
             {
-                self.arrears.note_dropped(cx.now, message.position.index + 1);
+                self.oldest_work.note_dropped(cx.now, message.position.index + 1);
                 return cx.cover("append dropped by a backlogged follower");
             }
             // The library would count it towards a later trial vote, and so depose whoever won in between.

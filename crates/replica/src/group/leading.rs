@@ -70,7 +70,7 @@ impl Replica {
         {
             self.log_or_decline(cx, admission);
         }
-        self.doubt_offers(cx);
+        self.revalidate_offers(cx);
         self.leader.as_ref().is_some_and(Leader::awaits_memory)
     }
 
@@ -92,9 +92,9 @@ impl Replica {
         }
     }
 
-    fn doubt_offers(&mut self, cx: &mut Context) {
+    fn revalidate_offers(&mut self, cx: &mut Context) {
         let Some(leader) = &mut self.leader else { return };
-        for asker in leader.doubt_offers(cx) {
+        for asker in leader.revalidate_offers(cx) {
             cx.cover("an offer is asked for again");
             self.respond(cx, asker, Ok(Answer::OfferAgain));
         }
@@ -380,7 +380,7 @@ impl Replica {
         let Some(impasse) = due else { return };
         tracing::warn!(shard = %self.shard, "the leader gives way to another, because {impasse}");
         cx.cover("stuck leader gives way");
-        let doublings = self.elections.retreat(cx);
+        let doublings = self.elections.campaign_backoff(cx);
         // All else works then, and an election could go to another that lacks the map.
         if let Some(heir) = heir_with_newer_map(&self.view(cx)).filter(|_| impasse == Impasse::Map) {
             return self.hand_over(cx, heir);

@@ -46,7 +46,7 @@ use crate::RowResult;
 use crate::consensus::{Engine, Log, Role};
 use crate::context::Context;
 use crate::disk::{self, Meta, Origin, Ticket};
-use crate::elections::{Arrears, Detours, Elections, try_lane_to_leader};
+use crate::elections::{Detours, Elections, OldestPendingWork, try_lane_to_leader};
 use crate::erasure::Proof;
 use crate::leader::Leader;
 use crate::link::Streak;
@@ -91,7 +91,7 @@ pub(crate) struct Replica {
     filling: Option<Filling>,
 
     elections: Elections,
-    arrears: Arrears,
+    oldest_work: OldestPendingWork,
     detours: Detours,
 }
 
@@ -122,7 +122,7 @@ impl Replica {
             stage,
             engine: Engine::out(Log::default()),
             machine: Machine::new(shard),
-            arrears: Arrears::default(),
+            oldest_work: OldestPendingWork::default(),
             pushed_rows: 0,
             streak: Streak::default(),
             peers,

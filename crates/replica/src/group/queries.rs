@@ -15,7 +15,7 @@ use crate::asker::Asker;
 use crate::catalog::{FormerNodes, Records};
 use crate::context::Context;
 use crate::disk::Ticket;
-use crate::grants::Need;
+use crate::grants::StragglerNeed;
 use crate::leader::Leader;
 use crate::link::Ages;
 use crate::read::{Have, Pull, ReadPermit};
@@ -438,11 +438,11 @@ impl Replica {
 
     /// Call it at each tick.
     pub(crate) fn unfinished_work(&mut self, cx: &Context) -> Ages {
-        self.arrears.tick(view!(self, cx), &cx.delays, self.leader.as_ref())
+        self.oldest_work.tick(view!(self, cx), &cx.delays, self.leader.as_ref())
     }
 
     /// At each tick.
-    pub(crate) fn follow_stragglers(&mut self, cx: &Context, need: &mut Need) {
+    pub(crate) fn follow_stragglers(&mut self, cx: &Context, need: &mut StragglerNeed) {
         let (voters, leading) = (
             self.view(cx).voters(&cx.delays),
             (self.leader.as_ref().map(Leader::stopwatch), self.windows(cx)),

@@ -83,8 +83,8 @@ impl Leader {
     }
 
     /// The clients that must repeat their offers, to show that they are still there.
-    pub(crate) fn doubt_offers(&mut self, env: &Env) -> Vec<Asker> {
-        let askers = self.inbox.doubt_offers(env.now, inbox_bounds(env));
+    pub(crate) fn revalidate_offers(&mut self, env: &Env) -> Vec<Asker> {
+        let askers = self.inbox.revalidate_offers(env.now, inbox_bounds(env));
         if !askers.is_empty() {
             self.inbox.doubted().for_each(|session| self.aging.answered(env.now, session));
         }

@@ -11,7 +11,7 @@ use embedps_table::{SpoolBounds, Spools};
 use super::Node;
 use super::log_bound::{Usage, kept_from_spools, log_bound, paying_log_bytes, wanted_log_bytes};
 use crate::context::Context;
-use crate::grants::Need;
+use crate::grants::StragglerNeed;
 use crate::group::Replica;
 use crate::memory::Allotment;
 use crate::transfer::deadlines::{Debt, pace};
@@ -31,7 +31,8 @@ pub(super) struct SmallEntries {
 impl Node {
     pub(super) fn wait_for_stragglers(&mut self) {
         let cx = &mut self.cx;
-        let mut need = Need { is_saturated: cx.delays.own().is_saturated, ..Need::default() };
+        let mut need =
+            StragglerNeed { is_saturated: cx.delays.own().is_saturated, ..StragglerNeed::default() };
         cx.congestion.tick(cx.now, cx.limits.congestion_period);
         self.replicas.values_mut().for_each(|replica| replica.follow_stragglers(cx, &mut need));
         let is_busy = self.replicas.values().any(|replica| replica.has_entries_under_way());

@@ -6,7 +6,7 @@
 use super::{Peer, Peers, Presence};
 use crate::consensus::Voters;
 use crate::context::Env;
-use crate::grants::{Congestion, Need, PERIODS_TO_GAIN, Stopwatch};
+use crate::grants::{Congestion, PERIODS_TO_GAIN, Stopwatch, StragglerNeed};
 use crate::machine::Machine;
 
 /// A replica this far behind cannot serve. While it is waited for, it is kept within half as far.
@@ -22,7 +22,7 @@ impl Peers {
         voters: &Voters,
         (majority, windows): (Option<&Stopwatch>, usize),
         congestion: &Congestion,
-        need: &mut Need,
+        need: &mut StragglerNeed,
     ) {
         let is_fed = |peer: &&mut Peer| match peer.standing {
             Presence::InGroup => majority.is_some() && peer.heard_within(env.election_timeout(), env.now),

@@ -4,8 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::layout::Layout;
-use super::plan::MAX_INBOUND_COPIES;
-use super::search::is_free;
+use super::search::{MAX_INBOUND_COPIES, is_free};
 
 /// Moves all replicas that are not in the shard's home, together. So a move joins no two sets, even for a while.
 pub(super) fn go_home(layout: &mut Layout, shard: usize) {

@@ -39,29 +39,29 @@ impl NoHome {
 }
 
 /// A parent, the range that it would give away, and the child's target.
-pub(crate) type Birth = (ShardId, HashRange, Result<Vec<Address>, NoHome>);
+pub(crate) type PlannedSplit = (ShardId, HashRange, Result<Vec<Address>, NoHome>);
 
 /// What a node holds once the pending children are open.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Share {
+pub(super) struct NodeShare {
     pub(super) hashes: i128,
     led_hashes: i128,
     children: usize,
 }
 
-fn add(shares: &mut [Share], target: &[usize], hashes: i128) {
+fn add(shares: &mut [NodeShare], target: &[usize], hashes: i128) {
     target.iter().for_each(|node| shares[*node].hashes += hashes);
     target.iter().take(1).for_each(|node| shares[*node].led_hashes += hashes);
 }
 
-pub(super) fn hand_over(shares: &mut [Share], from: &[usize], to: &[usize], hashes: i128) {
+pub(super) fn hand_over(shares: &mut [NodeShare], from: &[usize], to: &[usize], hashes: i128) {
     add(shares, from, -hashes);
     add(shares, to, hashes);
     to.iter().for_each(|node| shares[*node].children += 1);
 }
 
-pub(super) fn shares(layout: &Layout, map: &ClusterMap) -> Vec<Share> {
-    let mut shares = vec![Share::default(); layout.nodes.len()];
+pub(super) fn shares(layout: &Layout, map: &ClusterMap) -> Vec<NodeShare> {
+    let mut shares = vec![NodeShare::default(); layout.nodes.len()];
     let target = |shard: ShardId| &layout.targets[shard.0 as usize];
     for shard in map.shard_ids() {
         add(&mut shares, target(shard), map.ranges.of(shard).map_or(0, HashRange::width) as i128);
@@ -76,7 +76,7 @@ pub(super) fn place(
     layout: &mut Layout,
     map: &ClusterMap,
     mut splits: Vec<(ShardId, HashRange)>,
-) -> Vec<Birth> {
+) -> Vec<PlannedSplit> {
     let (mut shares, mut pricing) = (shares(layout, map), layout.pricing());
     splits.sort_by_key(|(parent, _)| !layout.is_at_rest(parent.0 as usize));
     let mut births = Vec::new();
@@ -97,7 +97,7 @@ pub(super) fn place(
 /// As [`choose`], for a split that is to begin at once.
 fn choose_now(
     layout: &Layout,
-    shares: &[Share],
+    shares: &[NodeShare],
     parent: usize,
     hashes: i128,
     bytes: u64,
@@ -121,7 +121,7 @@ fn choose_now(
 /// Its parent is on the nodes `parents`.
 pub(super) fn choose(
     layout: &Layout,
-    shares: &[Share],
+    shares: &[NodeShare],
     sets: &[&Vec<usize>],
     parents: &[usize],
     hashes: i128,

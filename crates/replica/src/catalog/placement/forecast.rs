@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use embedps_protocol::{ClusterMap, HashRange, NodeState, ShardId};
 
-use super::children::{self, MAX_SPLITS, NoHome, Share};
+use super::children::{self, MAX_SPLITS, NoHome, NodeShare};
 use super::layout::Layout;
 use super::pricing::{Extent, Pricing};
 use super::room::{MOST_PERCENT, SPLIT_PERCENT};
-use crate::catalog::splits::kept_parts;
+use crate::catalog::split_ranges::kept_parts;
 
 /// A child is offered to so many of the emptiest sets, and to all only if none of those has room.
 const FIRST_SETS: usize = 8;
@@ -42,7 +42,7 @@ struct Parent {
 struct Forecast<'a> {
     layout: Layout<'a>,
     pricing: Pricing,
-    shares: Vec<Share>,
+    shares: Vec<NodeShare>,
     /// Each set's number, by the share of its emptiest node.
     sets: BTreeSet<(i128, usize)>,
     set_of: BTreeMap<usize, usize>,

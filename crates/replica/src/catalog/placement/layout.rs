@@ -8,7 +8,7 @@ use embedps_protocol::{
 };
 
 use super::pricing::{Extent, Pricing};
-use super::room::{self, FULL_SIZE, Room};
+use super::room::{self, FULL_SIZE, NodeMemory};
 use super::{Facts, Weights, Zones};
 
 pub(super) struct Node<'a> {
@@ -27,7 +27,7 @@ pub(super) struct Node<'a> {
     pub(super) memory_size: usize,
     /// Its share of the replicas follows this.
     pub(super) size: usize,
-    pub(super) room: Room,
+    pub(super) room: NodeMemory,
     /// The rows that may come, besides those of the pending children, before its disk makes it refuse new ones.
     disk_free_bytes: u64,
     /// Of the replicas and children that it has been given, and does not hold yet.
@@ -149,7 +149,7 @@ impl<'a> Layout<'a> {
                 is_seed: usage.is_some_and(|usage| usage.is_seed),
                 memory_size: size,
                 size: (size as f64 * relief.share()).ceil() as usize,
-                room: Room {
+                room: NodeMemory {
                     limit_bytes: info.map_or(0, |info| info.limit_bytes),
                     peak_bytes: usage.map_or(0, |usage| usage.used_bytes),
                     leaving_bytes: 0,
@@ -360,8 +360,10 @@ impl<'a> Layout<'a> {
         let (room, held_bytes) = (self.nodes[node].room, self.nodes[node].held_bytes(group));
         match held_bytes {
             _ if group == self.catalog() => true,
-            Some(bytes) => Room { peak_bytes: room.peak_bytes.saturating_sub(room.leaving_bytes), ..room }
-                .fits(bytes, room::MOST_PERCENT),
+            Some(bytes) => {
+                NodeMemory { peak_bytes: room.peak_bytes.saturating_sub(room.leaving_bytes), ..room }
+                    .fits(bytes, room::MOST_PERCENT)
+            }
             None => {
                 room.fits(self.groups[group].bytes, percent)
                     && self.nodes[node].could_store(self.groups[group].bytes)

@@ -17,8 +17,6 @@ use super::search::{Found, Search, may_join};
 use super::zones::SAME_HOST;
 use super::{balance, catalog_size, leaders};
 
-/// How many shards are copied to one node at a time. More would only slow each, and the node's own work.
-pub(super) const MAX_INBOUND_COPIES: usize = 2;
 /// An estimate takes the best of the first so many nodes that would do.
 const SAMPLE_NODES: usize = 16;
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use embedps_protocol::{Address, Change, ClusterMap, HashRange, NodeState, ShardId, Shortfall};
 
-use super::children::{self, Birth};
+use super::children::{self, PlannedSplit};
 use super::layout::Layout;
 use super::search::Search;
 use super::{Facts, Misfit, Zones, forecast, homes, plan, sets};
@@ -37,7 +37,7 @@ impl Planner {
         map: &ClusterMap,
         facts: &Facts,
         splits: Vec<(ShardId, HashRange)>,
-    ) -> Vec<Birth> {
+    ) -> Vec<PlannedSplit> {
         children::place(&mut self.layout(map, facts), map, splits)
     }
 

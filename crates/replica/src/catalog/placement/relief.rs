@@ -75,12 +75,12 @@ pub(crate) struct Advice {
 #[derive(Default)]
 pub(crate) struct Balancer {
     history: History,
-    cases: BTreeMap<Address, Case>,
+    cases: BTreeMap<Address, ReliefState>,
     advice: Advice,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Case {
+struct ReliefState {
     leads: Damper,
     share: Damper,
     /// Its cost when it last passed a lead on. As a follower it may look better than it would lead.
@@ -144,7 +144,7 @@ impl Balancer {
     ) -> Vec<(&'a Address, Relief)> {
         let mut readings = Readings::new(map, nodes, &mut self.history, span);
         self.cases.retain(|node, _| map.nodes.contains_key(node));
-        let (usual, mut changes) = (Usual::of(&readings), Vec::new());
+        let (usual, mut changes) = (TypicalNode::of(&readings), Vec::new());
         self.advice = Advice::default();
         for node in 0..readings.nodes.len() {
             let (address, before) = (readings.nodes[node].address, readings.nodes[node].said.relief);
@@ -169,7 +169,13 @@ impl Balancer {
     }
 
     /// Returns whether the node's leads go by its cost from now on, and are not evened out by count.
-    fn judge_leads(&mut self, readings: &mut Readings, node: usize, case: &mut Case, span: Duration) -> bool {
+    fn judge_leads(
+        &mut self,
+        readings: &mut Readings,
+        node: usize,
+        case: &mut ReliefState,
+        span: Duration,
+    ) -> bool {
         let it = &readings.nodes[node];
         let is_spared = it.said.relief.has_leads_by_cost();
         let is_found_slow = is_spared && !case.leads.less.is_zero();
@@ -253,7 +259,7 @@ impl Balancer {
 
 /// The medians of the nodes that have work and keep up with it, unless those are the fewer.
 #[derive(Clone, Copy)]
-struct Usual {
+struct TypicalNode {
     backlog_s: f64,
     rows_per_s: f64,
     /// The rows a second that would take all of its time.
@@ -262,7 +268,7 @@ struct Usual {
     capacity: f64,
 }
 
-impl Usual {
+impl TypicalNode {
     fn of(readings: &Readings) -> Option<Self> {
         let working =
             || (0..readings.nodes.len()).filter(|node| readings.nodes[*node].record.rows_per_s > 0.0);
@@ -290,7 +296,7 @@ impl Usual {
 fn judge_share(
     readings: &Readings,
     node: usize,
-    usual: Option<Usual>,
+    usual: Option<TypicalNode>,
     damper: &mut Damper,
     span: Duration,
 ) -> f64 {

@@ -53,7 +53,7 @@ pub(super) fn level(replicas: usize, last_weight: usize, size: usize) -> usize {
 
 /// A node's memory, with the moves that have been decided.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Room {
+pub(super) struct NodeMemory {
     pub(super) limit_bytes: u64,
     /// Once all has arrived, and before anything has left.
     pub(super) peak_bytes: u64,
@@ -70,7 +70,7 @@ pub(crate) fn check_empty_replicas(map: &ClusterMap) -> Result<(), String> {
     let mut rooms = BTreeMap::new();
     for node in map.placements().flat_map(|(_, placement)| &placement.target) {
         let limit_bytes = map.nodes.get(node).map_or(0, |info| info.limit_bytes);
-        let room = rooms.entry(node).or_insert(Room { limit_bytes, ..Room::default() });
+        let room = rooms.entry(node).or_insert(NodeMemory { limit_bytes, ..NodeMemory::default() });
         if !room.fits(0, FULL_PERCENT) {
             let count = map.placements().filter(|(_, it)| it.target.contains(node)).count();
             return Err(format!(
@@ -87,10 +87,10 @@ pub(crate) fn check_empty_replicas(map: &ClusterMap) -> Result<(), String> {
 
 /// Whether replicas should leave a node that uses so much.
 pub(crate) fn is_overfull(used_bytes: u64, limit_bytes: u64) -> bool {
-    Room { limit_bytes, peak_bytes: used_bytes, ..Room::default() }.is_full()
+    NodeMemory { limit_bytes, peak_bytes: used_bytes, ..NodeMemory::default() }.is_full()
 }
 
-impl Room {
+impl NodeMemory {
     pub(super) fn add(&mut self, bytes: u64) {
         self.peak_bytes = self.peak_bytes.saturating_add(bytes);
     }

@@ -4,8 +4,10 @@
 //! take turns in the next plans.
 
 use super::layout::Layout;
-use super::plan::MAX_INBOUND_COPIES;
 use super::zones::SAME_HOST;
+
+/// How many shards are copied to one node at a time. More would only slow each, and the node's own work.
+pub(super) const MAX_INBOUND_COPIES: usize = 2;
 
 /// How many nodes a plan looks at for the most urgent groups, and again for those whose turn it is.
 const MAX_LOOKS: usize = 200_000;

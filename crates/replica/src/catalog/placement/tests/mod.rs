@@ -9,7 +9,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
-use super::plan::MAX_INBOUND_COPIES;
+use super::search::MAX_INBOUND_COPIES;
 use super::{Advice, Facts, Planner, Usage, Weights, initial};
 
 fn address(node: usize) -> Address {

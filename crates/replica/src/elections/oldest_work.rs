@@ -7,12 +7,12 @@ use crate::link::{Ages, Delays, Dropped, Lag};
 use crate::view::View;
 
 #[derive(Default)]
-pub(crate) struct Arrears {
+pub(crate) struct OldestPendingWork {
     lag: Lag,
     dropped: Dropped,
 }
 
-impl Arrears {
+impl OldestPendingWork {
     /// The replica has had no room for the entry at `index`.
     pub(crate) fn note_dropped(&mut self, now: Time, index: u64) {
         self.dropped.note(now, index);

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use embedps_protocol::Time;
 
-pub(super) struct Line<K, T> {
-    /// By stamp and serial number, with the size. A tree takes room for eleven even for one, and a node may have thousands of lines.
+pub(super) struct FairQueue<K, T> {
+    /// The items by stamp and serial number, with their sizes. They are boxed, since a tree takes room for eleven even for one, and
+    /// a node may have thousands of queues.
     items: BTreeMap<(u128, u64), (K, usize, Box<T>)>,
     /// By serial number.
     arrivals: BTreeMap<u64, Time>,
@@ -23,14 +24,14 @@ pub(super) struct Line<K, T> {
     bytes: usize,
 }
 
-impl<K, T> Default for Line<K, T> {
+impl<K, T> Default for FairQueue<K, T> {
     fn default() -> Self {
         let (items, arrivals, tails) = Default::default();
         Self { items, arrivals, tails, clock: 0, serial: 0, promoted: 0, bytes: 0 }
     }
 }
 
-impl<K: Copy + Ord, T> Line<K, T> {
+impl<K: Copy + Ord, T> FairQueue<K, T> {
     pub(super) fn join(&mut self, now: Time, asker: K, bytes: usize, item: T) {
         self.serial += 1;
         let start = self.tails.get(&asker).map_or(self.clock, |(stamp, _)| *stamp);
@@ -58,7 +59,7 @@ impl<K: Copy + Ord, T> Line<K, T> {
         Some(*item)
     }
 
-    /// An empty tree keeps its room.
+    /// Frees the trees, which keep their memory when they become empty.
     fn free_if_empty(&mut self) {
         if self.items.is_empty() {
             (self.items, self.arrivals, self.tails) = Default::default();
@@ -129,7 +130,7 @@ mod tests {
 
     #[test]
     fn askers_get_equal_bytes_in_their_own_order_however_many_they_bring() {
-        let mut line = Line::default();
+        let mut line = FairQueue::default();
         for (asker, bytes, items) in [('a', 1000, 50), ('b', 1000, 2), ('c', 400, 3)] {
             (0..items).for_each(|nth| line.join(Time::default(), asker, bytes, format!("{asker}{nth}")));
         }
@@ -140,7 +141,7 @@ mod tests {
 
     #[test]
     fn nothing_passes_the_items_that_have_waited_long() {
-        let (mut line, at) = (Line::default(), |s| Time::default() + Duration::from_secs(s));
+        let (mut line, at) = (FairQueue::default(), |s| Time::default() + Duration::from_secs(s));
         (0..4).for_each(|nth| line.join(at(nth), nth, 4000 >> nth, nth));
         line.promote(at(3), Duration::from_secs(2));
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| line.pop())), [0, 1, 3, 2]);
@@ -149,7 +150,7 @@ mod tests {
 
     #[test]
     fn a_stream_of_small_items_does_not_starve_a_large_one() {
-        let mut line = Line::default();
+        let mut line = FairQueue::default();
         line.join(Time::default(), 0, 1000, true);
         let passed = (1..).take_while(|asker| {
             line.join(Time::default(), *asker, 100, false);

@@ -276,6 +276,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [4382: Each pytest worker gets a sandbox](4382-sandboxes-for-tests.md)
 - [4400: Tests wait for events](4400-tests-wait-for-events.md)
 - [4760: The benchmark reports a replica that falls behind](4760-a-replica-that-falls-behind.md)
+- [4940: Plain names, fewer import cycles, and a list of gates](4940-names-cycles-and-gates.md)
 - [5010: Procedures in the guides, rare cases in the reference, and honest known issues](5010-the-manual-and-the-known-issues.md)
 - [5020: Guides say what to do, and the journal is sorted](5020-guides-and-journal-that-can-be-read.md)
 - [5030: A job that reads offsets goes back after `recover`](5030-offsets-after-recover.md)

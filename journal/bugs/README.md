@@ -239,6 +239,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3191: Nodes of 0.3.0 and 0.4.0 could not talk](3191-nodes-of-two-releases-could-not-talk.md)
 - [3192: Workers of 0.3.0 could not snapshot or read changes](3192-old-workers-could-not-scan.md)
 - [3193: There was no way back before `finalize`](3193-no-way-back-before-finalize.md)
+- [4952: A member that had missed the upgrade failed restores and clones](4952-an-old-member-failed-restores.md)
 - [3194: 0.3.0 took the checkpoints of level 1 for lost](3194-old-program-took-checkpoints-for-lost.md)
 - [3540: Two releases ranked rows differently](3540-two-releases-ranked-rows-differently.md)
 - [3541: Two forged frames](3541-forged-frames-at-level-1.md)

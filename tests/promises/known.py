@@ -10,7 +10,6 @@ BUGS = [
     ),
     ("If a node reboots before a dead one is given up, their shards refuse", [12], ["dead-and-reboot"]),
     ("An overloaded shard queues pushes for seconds", [17], ["crowd-overloaded"]),
-    ("A node that is back on 0.4.0 after `finalize` fails restores and clones", [100], ["upgrade-absentee"]),
 ]
 KNOWN = {name: (promises, title) for title, promises, names in BUGS for name in names}
 

@@ -102,6 +102,8 @@ impl<'a> Caller<'a> {
                 | Op::CutOrigin { .. }
                 | Op::Cut { step: CutStep::Advance { .. }, .. }
         );
+        // These are sent only once their level is active, so a voter that refuses one for its level has missed the upgrade.
+        let is_level_active = matches!(op, Op::MarkLoaded { .. } | Op::CutOrigin { .. });
         let question = Question::new(&self.map.ranges, op.clone()).with_map_version(self.map.version);
         let (mut requests, mut awaited) = (FuturesUnordered::new(), BTreeSet::new());
         let mut maps = FuturesUnordered::new();
@@ -175,6 +177,9 @@ impl<'a> Caller<'a> {
                     }
                     let lacks_cut = matches!(reply, Ok(Err(Decline::NoCut(_))));
                     let why = match reply {
+                        Ok(Ok(Answer::Refused(refusal))) if is_level_active && refusal.is_for_level() => {
+                            format!("{node} has missed the upgrade")
+                        }
                         Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
                         Ok(Ok(answer)) => match wanted(answer) {
                             Some(value) => {

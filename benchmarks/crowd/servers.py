@@ -122,10 +122,11 @@ class Server:
             shell(f"tc filter add dev {self.link} {hook} u32 match ip {end} {WORKERS_HOST} {action}")
 
     def set_speed(self, speed: float) -> None:
-        struct.pack_into("d", self._core, 0, speed)
+        # `pack_into` writes zeros first, by which the server would divide.
+        self._core[:8] = struct.pack("d", speed)
 
     def set_costs(self, packet_s: float, byte_s: float) -> None:
-        struct.pack_into("2d", self._core, 8, packet_s, byte_s)
+        self._core[8:24] = struct.pack("2d", packet_s, byte_s)
 
     def cut_off(self, is_cut: bool) -> None:
         chain = "add chain ip cut {0} {{ type filter hook {0} priority 0; policy drop; }}"

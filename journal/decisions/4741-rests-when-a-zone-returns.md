@@ -1,5 +1,7 @@
 # 4741: Leaders rest when a zone returns (not merged)
 
+> **Superseded** by [4900](4900-a-replay-gets-the-spare-time.md). Leaders pace a replay, share the leads, and do not rest for a straggler that gains.
+
 **The problem.** [Among 152 servers](../measurements/4740-the-full-shape-on-256-machines.md) at half the reference, a zone was cut off for two minutes. The backlog stayed at about 0.3 s.
 Once the zone returned, it grew to 20 s of the reference's work. Pushes took up to 50 s and steps waited up to 20 s. The cluster was healthy 137 s after the return. No step failed.
 

@@ -189,6 +189,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [4383: The program of level 3 still speaks level 1](4383-level-3-keeps-level-1.md)
 - [4591: A child sweeps before it is split, and a folder keeps its port](4591-sweeps-and-ports.md)
 - [4950: Release 0.3.0 is refused, but level 1 still runs](4950-retiring-release-0-3-0.md)
+- [4951: What the freeze of level 3 and the samples hold](4951-freezing-level-3.md)
 
 ## The client and PyTorch
 

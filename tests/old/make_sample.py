@@ -1,20 +1,31 @@
 """Stores what one release writes, for test_old_releases.py to open. Run it once for each release, as root:
 
-    EMBEDPS_PROGRAM=RELEASE/target/release/embedps PYTHONPATH=RELEASE/python:tests/harness unshare --net \\
-        sh -c 'ip link set lo up && .venv/bin/python tests/old/make_sample.py tests/old/NAME'
+    EMBEDPS_PROGRAM=RELEASE/target/release/embedps PYTHONPATH=RELEASE/python:tests:tests/harness \\
+        unshare --net sh -c 'ip link set lo up && .venv/bin/python tests/old/make_sample.py tests/old/NAME'
 
 RELEASE is a built checkout of it. Never make a sample again with a later release.
-That of level 1 is by b4c82adb. Only those since level 2 were made with the split and bfloat16 state.
+
+| NAME | written by |
+|---|---|
+| 564d07e, 656121a | those commits, in the formats 5 and 6 |
+| level-1 | release 0.3.0 (b4c82adb) |
+| level-2 | b2ae8cc3, the first with a split and bfloat16 state |
+| 41a38813 | release 0.4.0, the first with changed_tables.py, writers.json and backups |
+| level-3 | release 0.5.0, the first with incremental backups and a job |
 
 | in NAME.tar.xz | what it is |
 |---|---|
 | 7400, 7401, 7402 | the folders of a cluster that lost power, with checkpoints and later entries in the log |
 | 7410 | the folder of a node in memory mode that was stopped, with a follower's copies and records |
 | snapshot, exports, checkpoint | of the first cluster as it ended; the last is PyTorch's |
+| backups | a series of three snapshots, which ends likewise |
+| job | the folder of `embedps.torch.Checkpoints` |
+| writers.json | the position of every writer in every table |
 | expected.npz | what the release itself pulled: then, and after one more step |
 """
 
 import itertools
+import json
 import shutil
 import subprocess
 import sys
@@ -28,11 +39,14 @@ import numpy.typing as npt
 
 import embedps
 from cluster import PROGRAM, Cluster, Node, eventually
+from old.changed_tables import EARLY, LATE, change_tables
 
 Rows = npt.NDArray[np.float32]
 
 TRAINED, COPIES = 7400, 7410
 WRITER, BATCHES = "worker", 6
+JOB, JOB_STEPS = "job", (2, 4)
+HAS_LEVEL_3 = embedps.__version__ != "0.4.0"
 FOLLOWED = ["adam", "float16"]
 # They cover all 64 bits. The first ten are deleted, and the last ten never pushed.
 IDS = np.arange(60, dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)
@@ -92,6 +106,43 @@ def train(client: embedps.Client, state: dict[str, Any]) -> Rows:
     return np.array(outputs.tolist(), np.float32)
 
 
+class Job:
+    """A model that numbers its steps, and keeps them with `Checkpoints`."""
+
+    def __init__(self, client: embedps.Client, folder: Path) -> None:
+        import torch
+
+        table = client.table(JOB, 4, optimizer=embedps.Adam(lr=0.1), init=embedps.Uniform(-1, 1))
+        self.client = client
+        self.model = torch.nn.Sequential(embedps.torch.Embedding(table), torch.nn.Linear(4, 1))
+        self.optimizer = torch.optim.Adam(self.model.parameters(), lr=0.01)
+        self.checkpoints = embedps.torch.Checkpoints(folder, client, self.model, self.optimizer)
+
+    def train(self, first: int) -> Rows:
+        """Takes two steps, and returns their outputs. The second shows both optimizers' state."""
+        outputs = []
+        for step in first, first + 1:
+            with self.client.batch(step):
+                outputs.append(train(self.client, {"model": self.model, "optimizer": self.optimizer}))
+        return np.array(outputs)
+
+
+def run_job(cluster: Cluster, folder: Path) -> dict[str, Rows]:
+    """Returns the outputs that followed each checkpoint but the last."""
+    outputs = {}
+    with embedps.connect(cluster.address, writer=JOB) as client:
+        job = Job(client, folder)
+        first = job.checkpoints.resume()
+        for step in JOB_STEPS:
+            outputs[f"job from {first}"] = job.train(first)
+            job.checkpoints.save(first := step)
+    return outputs
+
+
+def back_up(cluster: Cluster, series: Path) -> None:
+    cluster.run("snapshot", str(series), "--keep", "3", *["--incremental"] * HAS_LEVEL_3)
+
+
 def at_ports(first: int, folders: Path | None = None) -> Callable[[Node], None]:
     """A folder belongs to one address."""
     ports = itertools.count(first)
@@ -119,17 +170,25 @@ def write(sample: Path, trained: Cluster, copies: Cluster) -> None:
         for batch in range(1, BATCHES + 1):
             push(client, batch)
             if batch == BATCHES // 2:
+                change_tables(trained, EARLY)
                 fill_the_log(trained, other)
                 trained.run("split", "--shards", "3")
+        change_tables(trained, LATE)
+        back_up(trained, sample / "backups")
         other.table("adam").set_lr(0.03)
         for name in TABLES:
             other.table(name).delete(IDS[:10]).result()
+        back_up(trained, sample / "backups")
+        expected = run_job(trained, sample / JOB) if HAS_LEVEL_3 else {}
         state = make_model(other)
         train(other, state)
         embedps.torch.save(state, sample / "checkpoint", other, metadata={"step": 2}).result()
         other.snapshot(sample / "snapshot", metadata={"batch": BATCHES}).result()
-        expected = pull(other, "stored")
-    for name in TABLES:
+        back_up(trained, sample / "backups")
+        expected |= pull(other, "stored")
+        (sample / "writers.json").write_text(json.dumps(other.writers()))
+        names = list(other.tables())
+    for name in names:
         trained.run("export", name, str(sample / "exports" / name))
 
     follow = [PROGRAM, "follow", "--from", trained.address, "--to", copies.address, *FOLLOWED]
@@ -144,6 +203,10 @@ def write(sample: Path, trained: Cluster, copies: Cluster) -> None:
 
     trained.start()
     trained.wait_healthy()
+    if HAS_LEVEL_3:
+        with embedps.connect(trained.address, writer=JOB) as client:
+            job = Job(client, shutil.copytree(sample / JOB, trained.folder / JOB))
+            expected[f"job from {JOB_STEPS[-1]}"] = job.train(job.checkpoints.resume())
     with trained.connect() as client:
         state = make_model(client)
         embedps.torch.load(state, sample / "checkpoint", client)

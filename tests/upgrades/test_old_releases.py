@@ -1,10 +1,12 @@
 """What earlier releases stored opens whole. old/make_sample.py says what their samples hold.
 
-Optimizers' state and rates cannot be pulled, so each test takes one more step, and expects the rows that the
-old release got from it.
+Rows and optimizers' state are compared with the old release's own export. Rates and admission counts are in
+no column, so each test also takes one more step, and expects the rows that the old release got from it.
 """
 
+import json
 import subprocess
+import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
@@ -14,14 +16,18 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 import embedps
 from cluster import PATIENCE_S, PROGRAM, ROOT, Cluster, StartCluster, eventually
+from old.changed_tables import PREFIXES, QUOTA_PREFIX, assert_changed
 from old.make_sample import (
     BATCHES,
     COPIES,
     FOLLOWED,
     IDS,
+    JOB,
+    JOB_STEPS,
     TABLES,
     TRAINED,
     WRITER,
+    Job,
     at_ports,
     await_rows,
     make_model,
@@ -32,6 +38,8 @@ from old.make_sample import (
 )
 from test_recover_from_snapshot import destroy
 
+WITH_HISTORY = ["41a38813", "level-3"]
+
 
 def unpack(name: str, folder: Path) -> Path:
     folder.mkdir(exist_ok=True)
@@ -39,7 +47,7 @@ def unpack(name: str, folder: Path) -> Path:
     return folder
 
 
-@pytest.fixture(params=["564d07e", "656121a", "level-1", "level-2"])
+@pytest.fixture(params=["564d07e", "656121a", "level-1", "level-2", *WITH_HISTORY])
 def sample(request: pytest.FixtureRequest, tmp_path: Path) -> Path:
     return unpack(request.param, tmp_path)
 
@@ -48,6 +56,24 @@ def open_folders(start_cluster: StartCluster, sample: Path, first_port: int, nod
     cluster = start_cluster(nodes, init_arguments=None, prepare=at_ports(first_port, sample))
     cluster.wait_healthy()
     return cluster
+
+
+def assert_exports_alike(cluster: Cluster, sample: Path) -> None:
+    parquet = pytest.importorskip("pyarrow.parquet")
+
+    def read(export: Path) -> dict[int, tuple[list[float], list[float] | None]]:
+        return {it["id"]: (it["vector"], it.get("state")) for it in parquet.read_table(export).to_pylist()}
+
+    for old in (sample / "exports").iterdir():
+        with tempfile.TemporaryDirectory() as new:
+            cluster.run("export", old.name, new)
+            assert read(Path(new)) == read(old) != {}, old.name
+
+
+def assert_history(client: embedps.Client, sample: Path) -> None:
+    assert client.writers(PATIENCE_S) == json.loads((sample / "writers.json").read_text())
+    for prefix in PREFIXES:
+        assert_changed(client, prefix)
 
 
 def assert_whole(client: embedps.Client, sample: Path, *, has_writers: bool) -> None:
@@ -67,6 +93,30 @@ def assert_whole(client: embedps.Client, sample: Path, *, has_writers: bool) -> 
 @pytest.mark.isolated
 def test_the_folders(start_cluster: StartCluster, sample: Path) -> None:
     cluster = open_folders(start_cluster, sample, TRAINED, 3)
+    with embedps.connect(cluster.address, writer=WRITER) as client:
+        assert_whole(client, sample, has_writers=True)
+    cluster.verify()
+
+
+@pytest.mark.isolated
+def test_the_folders_reach_the_newest_level_with_every_row_and_state(start_cluster, sample) -> None:
+    cluster = open_folders(start_cluster, sample, TRAINED, 3)
+
+    def assert_same() -> None:
+        assert_exports_alike(cluster, sample)
+        if (sample / "writers.json").exists():
+            with cluster.connect() as client:
+                assert_history(client, sample)
+            quotas = cluster.run("quota").stdout
+            assert all(prefix + QUOTA_PREFIX in quotas for prefix in PREFIXES), quotas
+
+    assert_same()
+    eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+    for node in cluster.nodes:
+        node.stop()
+    cluster.start()
+    assert cluster.wait_healthy()["level"] == 3
+    assert_same()
     with embedps.connect(cluster.address, writer=WRITER) as client:
         assert_whole(client, sample, has_writers=True)
     cluster.verify()
@@ -142,15 +192,35 @@ def test_a_name_that_was_reused_before_the_upgrade_is_blocked_after_recover_from
 
 
 def test_the_snapshot(start_cluster: StartCluster, sample: Path) -> None:
-    with embedps.connect(start_cluster(shards=2).address, writer=WRITER) as client:
+    with embedps.connect((cluster := start_cluster(shards=2)).address, writer=WRITER) as client:
         assert client.restore(sample / "snapshot") == {"batch": BATCHES}
+        assert_exports_alike(cluster, sample)
         assert_whole(client, sample, has_writers=True)
+
+
+@pytest.mark.parametrize("sample", WITH_HISTORY, indirect=True)
+@pytest.mark.parametrize("backup", ["snapshot", "backups"])
+def test_the_last_backup_has_every_table_and_writer(start_cluster, sample, backup) -> None:
+    cluster = start_cluster(shards=2)
+    with cluster.connect() as client:
+        client.restore(sample / backup)
+        assert_history(client, sample)
+    assert_exports_alike(cluster, sample)
+    with embedps.connect(cluster.address, writer=WRITER) as client:
+        assert_whole(client, sample, has_writers=True)
+
+
+@pytest.mark.parametrize("sample", ["level-3"], indirect=True)
+def test_the_backups_are_one_chain(sample) -> None:
+    manifests = sorted(sample.glob("backups/*/_manifest-*"))
+    assert ["increment" in json.loads(it.read_text()) for it in manifests] == [False, True, True]
 
 
 def test_the_exports(start_cluster: StartCluster, sample: Path) -> None:
     cluster = start_cluster(shards=3)
     for export in (sample / "exports").iterdir():
         cluster.run("import", str(export))
+    assert_exports_alike(cluster, sample)
     with cluster.connect() as client:
         assert_whole(client, sample, has_writers=False)
 
@@ -163,6 +233,22 @@ def test_the_pytorch_checkpoint(start_cluster: StartCluster, sample: Path) -> No
         assert embedps.torch.load(state, sample / "checkpoint", client) == {"step": 2}
         assert_allclose(train(client, state), expected["outputs stored"], atol=1e-6)
         assert_allclose(train(client, state), expected["outputs next"], atol=1e-6)
+
+
+@pytest.mark.isolated
+@pytest.mark.parametrize("sample", ["level-3"], indirect=True)
+@pytest.mark.parametrize("where", ["on its folders", "in a new cluster"])
+def test_the_job_resumes_and_rolls_back(start_cluster, sample, where) -> None:
+    pytest.importorskip("torch")
+    expected, (earlier, last) = np.load(sample / "expected.npz"), JOB_STEPS
+    is_new = where == "in a new cluster"
+    cluster = start_cluster(shards=2) if is_new else open_folders(start_cluster, sample, TRAINED, 3)
+    with embedps.connect(cluster.address, writer=JOB) as client:
+        job = Job(client, sample / JOB)
+        assert job.checkpoints.resume() == last
+        assert_allclose(job.train(last), expected[f"job from {last}"], atol=1e-6)
+        assert job.checkpoints.roll_back(step=earlier) == earlier
+        assert_allclose(job.train(earlier), expected[f"job from {earlier}"], atol=1e-6)
 
 
 @pytest.mark.isolated

@@ -31,6 +31,9 @@ Its `connect` prints only its own texts, and ignores a refusal of its request fo
 and ends the call at once. So the node answers with the next version, and the old program says to "run the same release of embedps on both".
 The new side's error, in its log or its exception, names the step: upgrade to 0.4.0 and finalize.
 
+I tried that once with a build of b4c82adb. One node of its cluster of three was restarted with 0.5.0, and both sides logged their refusal. An old worker that called it failed in 0.07 s,
+and one that called another node went on. The node then rejoined with 0.3.0. After a stop, three nodes of 0.5.0 opened the folders and reached level 3 with the right row.
+
 ## What stayed, and why
 
 | code | why |

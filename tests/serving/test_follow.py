@@ -107,8 +107,9 @@ def in_background(*loops: Callable[[Event], None]) -> Iterator[None]:
             yield
         finally:
             stop.set()
-        for loop in running:
-            loop.result()
+            # If the block has failed, a loop's error is the likely cause.
+            for loop in running:
+                loop.result()
 
 
 def training(cluster: Cluster) -> Callable[[Event], None]:

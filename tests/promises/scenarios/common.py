@@ -13,7 +13,7 @@ from run import SERVE_S
 from workers import ended
 
 SCENARIOS = {}
-FULL, HALTED = "memory limit", "rolled back"
+FULL, HALTED, NO_DISK_ROOM = "memory limit", "rolled back", "disks are too small for new rows"
 STEPS = [
     "learner added",
     "copying the shard",

@@ -8,9 +8,10 @@ import numpy as np
 
 import embedps
 from machines import PROGRAM, terminate
+from record import now
 from run import SERVE_S
 
-from .common import STEPS, ballast, each, harm, rounds, scenario
+from .common import NO_DISK_ROOM, STEPS, ballast, each, harm, rounds, scenario
 from .plans import recover_until_healthy
 
 
@@ -348,13 +349,14 @@ def full_disk(run):
 
 
 @scenario("full-disks", {"durability": "disk"}, safe=[19], live=[19])
-@scenario("full-disks-memory", {"durability": "memory"}, safe=[19], live=[19])
+@scenario("full-disks-memory", {"durability": "memory"}, safe=[19], live=[19], may_fail=[NO_DISK_ROOM])
 def full_disks(run, durability):
     """Random disks are full for a while. Meanwhile their nodes crash or lose power, and one loses its
-    data."""
+    data. In memory mode, new rows may be refused while most disks are full, and only then."""
     cluster = run.begin(ext4=150, log="16MiB", dim=256, durability=durability, load={"universe": 5000})
+    shortages = []
     for _ in rounds(45):
-        full = run.rng.sample(cluster.nodes, run.rng.randint(1, 3))
+        began, full = now(), run.rng.sample(cluster.nodes, run.rng.randint(1, 3))
         each(full, "fill_disk")
         run.sleep(1, 4)
         for node in full if durability == "disk" else cluster.nodes[:1]:
@@ -368,7 +370,19 @@ def full_disks(run, durability):
         run.end_faults()
         if not run.must_heal("the disks had room again"):
             break
+        if durability == "memory" and len(full) > 1:
+            run.must_serve("the disks had room again")
+            shortages.append((began, now()))
     run.finish()
+    events = run.reader.read()
+    sent_at = {(e["who"], e["number"]): e["t"] for e in events if e["kind"] == "sent"}
+    needless = [
+        e["t"]
+        for e in events
+        if e["kind"] == "outcome" and NO_DISK_ROOM in e["text"] and "not sent" not in e["text"]
+        if not any(began < e["t"] and sent_at[e["who"], e["number"]] < ended for began, ended in shortages)
+    ]
+    run.fact([9, 19], not needless, f"{len(needless)} pushes were refused while most disks had room")
 
 
 @scenario(safe=[7])

@@ -71,6 +71,7 @@ Each entry records a check of finished work: what was read or attacked, what was
 - [5026: A trial of 0.4.0 in the role of a demanding user](5026-a-trial-as-a-user.md)
 - [5027: A design review of 0.4.0](5027-a-design-review-of-0.4.0.md)
 - [5028: The losses around `recover` in 0.4.0, and five rules against them](5028-the-losses-around-recover.md)
+- [5050: A newcomer's trial of 0.5.0](5050-a-newcomers-trial-of-0.5.0.md)
 
 ## Other systems
 

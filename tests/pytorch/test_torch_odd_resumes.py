@@ -164,7 +164,7 @@ def test_a_recovery_before_the_job_began_and_a_split_leave_its_rows(start_cluste
         read(job, job.checkpoints.resume(), ends)
     cluster.run("recover", "--force", "all", "--yes")
     with life(address=cluster.address, path=tmp_path) as job:
-        assert job.checkpoints.resume() == 1
+        read(job, job.checkpoints.resume(), ends)
         read(job, 1, ends, keys="a")
     cluster.run("split", "--shards", str(2 * len(cluster.status()["shards"])))
     with life(address=cluster.address, path=tmp_path) as job:

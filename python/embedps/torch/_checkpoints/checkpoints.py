@@ -5,6 +5,7 @@ import operator
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from datetime import datetime
+from functools import partial
 from typing import Any
 
 from torch import nn
@@ -16,7 +17,7 @@ from embedps._errors import SnapshotError
 from embedps._handles import Handle
 from embedps._snapshots import PATIENCE_S, Location
 from embedps._table import Table
-from embedps.torch._checkpoints import forking
+from embedps.torch._checkpoints import forking, lost_offsets
 from embedps.torch._checkpoints.going_back import go_back, read_dense, restore
 from embedps.torch._checkpoints.history import Checkpoint, Entry
 from embedps.torch._checkpoints.job import Folder, Job
@@ -98,7 +99,7 @@ class Checkpoints:
         In an empty folder, this saves the model as it starts.
         """
         job, folder = self._begin(anew=True, keep=self._keep), self._folder
-        record, log_indexes = folder.record, job.positions.log_indexes()
+        record, log_indexes = folder.record, job.positions.log_indexes(job.positions.writers)
         if record.roll_back is not None:
             plan = Plan(record.entry(record.roll_back.target), None, "a roll-back had not been finished")
         else:
@@ -116,7 +117,7 @@ class Checkpoints:
         job.positions.begin(plan.span)
         head = None if plan.entry is None else plan.entry.name
         started = folder.record.with_job(job.positions.writers, plan.span.start)
-        folder.write(replace(started, log_indexes=log_indexes, head=head))
+        lost_offsets.write_start(job, folder, replace(started, head=head), log_indexes)
         self._note_start(job, plan.entry, plan.span)
         # A fork's own rates must outlive a roll-back.
         if plan.entry is None or (not record.has_run and plan.entry.tables != job.describe(job.names)):
@@ -136,15 +137,10 @@ class Checkpoints:
         if head is not None and record.prefix and not record.has_run and not replaced:
             return Plan(head, Span(head.position, head.position))
         plan = job.positions.plan(record, replaced, job.empty)
-        # A recovered shard has the ranges of its own batches, but nothing shows whether it lacks later ones.
-        is_half_pushed = plan.entry is not None and plan.span is not None and plan.span.start < plan.span.end
-        if (
-            is_half_pushed
-            and job.positions.is_recovered_since(record.log_indexes)
-            and job.describe([record.offsets])
-        ):
-            return Plan(plan.entry, None, "`recover` may have lost the offsets of half pushed batches")
-        return plan
+        if plan.entry is None or plan.span is None:
+            return plan
+        doubt = lost_offsets.why_in_doubt(job, self._folder, plan.entry, plan.span)
+        return plan if doubt is None else Plan(plan.entry, None, doubt)
 
     def save(self, step: int, metadata: Any = None, *, wait: bool = True) -> bool:
         """Saves the dense layers and the rows, and then deletes the checkpoints beyond `keep`.
@@ -299,7 +295,9 @@ class Checkpoints:
         self._last = span.start, job.model.steps()
         client, name, timeout = self._client, self._folder.record.offsets, self._timeout
         replayed = self._ranks.first(lambda: start_at(client, name, span, timeout))
-        self._offsets = Offsets(client, name, self._ranks.own, span.end, replayed, timeout)
+        is_new = name not in self._folder.record.tables_by_age
+        note = partial(lost_offsets.note_log, self._folder.store) if is_new else None
+        self._offsets = Offsets(client, name, self._ranks.own, span.end, replayed, note, timeout)
 
     def _warn(self, message: str) -> None:
         if message and self._ranks.own == 0:

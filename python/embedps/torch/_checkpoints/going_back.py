@@ -16,6 +16,7 @@ from embedps._errors import Error, SnapshotError
 from embedps._table import Table
 from embedps.torch._checkpoints.history import Addition, Entry, RollBack, new_folder
 from embedps.torch._checkpoints.job import Folder, Job
+from embedps.torch._checkpoints.lost_offsets import write_start
 from embedps.torch._checkpoints.positions import Span
 from embedps.torch._dense import Dense
 from embedps.torch._state_dict import note_load
@@ -51,7 +52,11 @@ def _keep_addition(job: Job, folder: Folder, tables: list[str], keys: list[str])
 def go_back(job: Job, folder: Folder, entry: Entry) -> None:
     ranks = job.ranks
     ranks.together(lambda: _settle(job.client, job.timeout))
-    names, log_indexes = _choose(job, folder, entry), job.positions.log_indexes()
+    # An operator's process need not have the job's names.
+    writers = job.positions.writers or (
+        entry.writers if folder.record.has_run and folder.record.writers else []
+    )
+    names, log_indexes = _choose(job, folder, entry), job.positions.log_indexes(writers)
     apply = read_dense(job, folder, entry)
     record, begun = folder.record, folder.record.roll_back
     sources: dict[str, list[str]] = {}
@@ -76,10 +81,8 @@ def go_back(job: Job, folder: Folder, entry: Entry) -> None:
     ranks.together(apply)
     note_load(job.model.stand_ins)
     job.positions.begin(Span(entry.position, entry.position))
-    # An operator's process need not have the job's names.
-    writers = job.positions.writers or (entry.writers if record.has_run and record.writers else [])
     record = folder.record.with_job(writers, entry.position)
-    folder.write(replace(record, log_indexes=log_indexes, roll_back=None, head=entry.name))
+    write_start(job, folder, replace(record, roll_back=None, head=entry.name), log_indexes)
 
 
 def restore(folder: Folder, client: Client, timeout: float, objects: dict[str, Table]) -> None:

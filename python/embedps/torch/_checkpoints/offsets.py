@@ -8,7 +8,7 @@ The log is a table, so it goes into checkpoints and forks with the rows.
 import hashlib
 import json
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -73,12 +73,23 @@ def _read_all(client: Client, name: str, timeout: float) -> dict[int, list[_Read
 
 
 class Offsets:
-    """Those of one rank, from a resume on. The steps below `replay_end` may have reached some shards."""
+    """Those of one rank, from a resume on. The steps below `replay_end` may have reached some shards.
+
+    Args:
+        note: It is called once the log's table exists, before this object first writes to it.
+    """
 
     def __init__(
-        self, client: Client, name: str, rank: int, replay_end: int, replayed: Replayed, timeout: float
+        self,
+        client: Client,
+        name: str,
+        rank: int,
+        replay_end: int,
+        replayed: Replayed,
+        note: Callable[[], None] | None,
+        timeout: float,
     ) -> None:
-        self._client, self._name, self._timeout = client, name, timeout
+        self._client, self._name, self._note, self._timeout = client, name, note, timeout
         self._rank, self._replay_end, self._replayed = rank, replay_end, replayed
         self._fresh_at, self._process = time.monotonic() + _STALENESS_S, _native.this_process()
         self._table: Table | None = None
@@ -91,7 +102,10 @@ class Offsets:
         firsts = {it: _first_id(it) for it in available}
         self._check(step, available, set(firsts.values()))
         if self._table is None:
-            self._table = self._client.table(self._name, _DIM, timeout=self._timeout)
+            table = self._client.table(self._name, _DIM, timeout=self._timeout)
+            if self._note is not None:
+                self._note()
+            self._table = table
         ranges, new = {}, {}
         for partition, offered in available.items():
             if (first := firsts[partition]) not in self._logs:

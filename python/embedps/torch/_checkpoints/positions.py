@@ -191,12 +191,12 @@ class Positions:
         ranks.together(lambda: self._level(position))
         return position
 
-    def log_indexes(self) -> list[list[int]]:
+    def log_indexes(self, writers: Writers) -> list[list[int]]:
         """A reading for `is_recovered_since`. A job without writers has no use for one."""
-        if not self.writers:
+        if not writers:
             return []
         native = self._client._connection.native
-        found = self._ranks.first(lambda: native.log_indexes(self.writers[0], self._timeout))
+        found = self._ranks.first(lambda: native.log_indexes(writers[0], self._timeout))
         return [list(it) for it in found.items()]
 
     def is_recovered_since(self, log_indexes: list[list[int]]) -> bool:

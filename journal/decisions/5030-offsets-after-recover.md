@@ -1,5 +1,7 @@
 # 5030: A job that reads offsets goes back after `recover`
 
+> **Superseded** in part by [5060](../reviews/5060-breaking-the-last-changes.md): such a job now goes back after every `recover`.
+
 **Problem.** `Checkpoints.offsets` logs each step's ranges in a table. A shard that is recovered from a backup loses its part of that log, while the other shards keep the batches that were made from it.
 A replay then cuts those batches differently, so samples are missed or counted twice. [4880](../reviews/4880-breaking-backups-and-checkpoints.md) searched the log for gaps, but a partition whose ranges are all gone leaves none.
 

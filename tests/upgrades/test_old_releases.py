@@ -311,9 +311,9 @@ def test_loaded_tables_and_writers_go_on_once_the_upgrade_is_finalized(
 
 
 @pytest.mark.isolated
-@pytest.mark.parametrize("sample", ["level-2"], indirect=True)
+@pytest.mark.parametrize(("sample", "can_drop"), [("level-1", False), ("level-2", True)], indirect=["sample"])
 def test_tables_are_created_and_changed_before_the_upgrade_is_finalized(
-    start_cluster: StartCluster, sample: Path
+    start_cluster: StartCluster, sample: Path, can_drop: bool
 ) -> None:
     """Until then an alter records only that the optimizer has changed, and not in which setting."""
     cluster = open_folders(start_cluster, sample, TRAINED, 3)
@@ -322,8 +322,9 @@ def test_tables_are_created_and_changed_before_the_upgrade_is_finalized(
         table, *_ = client.open_tables(dict.fromkeys("abc", first), PATIENCE_S).values()
         table.alter(optimizer=embedps.SGD(0.5, max_gradient=1))
         client.rename_table("b", "d")
-        client.drop_table("c")
-        assert set("abcd") & set(client.tables()) == {"a", "d"}
+        if can_drop:
+            client.drop_table("c")
+        assert set("abcd") & set(client.tables()) == set("ad" if can_drop else "acd")
         eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
         table.alter(lifetime=embedps.Lifetime(expire_after=999, admit_after=2))
         with pytest.raises(embedps.TableConflict, match="max_gradient"):

@@ -65,3 +65,11 @@ No run had more than one election in its last third. We did not trace the earlie
 | `test_failing_seeds.py` | Eight seeds were allowed to fail, so they required nothing. A ninth had to pass, and went too, but [4890](4890-a-second-reading-of-the-round.md) had found that it shows nothing. All nine pass on 9dc15db9. |
 | `test_each_known_issue_has_a_test_or_says_so_and_each_expected_failure_is_documented` | **Weaker,** and openly so. An entry may now say that it has no test, as 19 do. |
 | The promise check | As strict. No limit or excuse was added to an existing scenario. A kill now takes a node's children too. A restored copy is synced, so that a power cut does not destroy it. The planted bugs only follow the code, and one also removes a second guard. |
+
+These changes came after 9dc15db9.
+
+| Test | Verdict |
+|---|---|
+| `full-disks-memory` | The old one was wrong, since `docs/sizing.md` already stated that refusal. The new one excuses it only in rounds with two or three full disks, until the cluster has healed and serves. Its workload and other checks are unchanged. |
+| `gray-worker` | **Weaker.** It may now break P12 and P13, for a known issue. The scenario is unchanged, so this is a regression that is listed and not fixed. |
+| `in_background` of `test_follow.py` | As strict. It only shows a loop's error in more cases. |

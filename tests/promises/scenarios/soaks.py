@@ -109,6 +109,8 @@ def soak(run: Run, seconds: int) -> None:
     def drain() -> None:
         address = rng.choice(nodes).address
         command = subprocess.Popen([PROGRAM, "drain", address, "--address", cluster.seeds])
+        # Beside a node that is down and one that was just given up, it would rightly be refused.
+        cluster.first_to_log("asks to drain", SERVE_S)
         harm(run, [rng.choice(nodes)])
         run.fact([21], command.wait(SERVE_S + HEAL_S) == 0, f"the drain of {address} failed")
         run.fact([21], cluster.command("drain", "--undo", address).returncode == 0, "it cannot be undone")

@@ -20,6 +20,7 @@ These patches hold code that was tried and not merged. Each applies to the code 
 | [4761-switches](4761-switches.patch) | [A thread takes a stripe through all the jobs](../decisions/4761-stripes-side-by-side.md) |
 | [4780-checkpoints-out-of-slow-periods](4780-checkpoints-out-of-slow-periods.patch) | [The tail of acknowledgements on disk is the disk's](../measurements/4780-the-tail-on-disk.md) |
 | [4780-entries-ahead-of-the-sync](4780-entries-ahead-of-the-sync.patch) | [The tail of acknowledgements on disk is the disk's](../measurements/4780-the-tail-on-disk.md) |
+| [4970-a-whole-window-on-a-detour](4970-a-whole-window-on-a-detour.patch) | [The promise check of 0.5.0](../reviews/4970-the-promise-check-of-0.5.0.md) |
 | [5021-roofline](5021-roofline.patch) | [The servers' roofline, and five redesigns that did not pay](../measurements/5021-the-roofline-and-redesigns-that-did-not-pay.md) |
 | [5022-loops](5022-loops.patch) | [Where a row's CPU goes on Emerald Rapids, and what moves it](../measurements/5022-where-a-rows-cpu-goes.md) |
 | [5022-switches](5022-switches.patch) | [Where a row's CPU goes on Emerald Rapids, and what moves it](../measurements/5022-where-a-rows-cpu-goes.md) |

@@ -18,6 +18,7 @@ Each entry records a check of finished work: what was read or attacked, what was
 - [2422: The promise check of 0.4.0](2422-the-promise-check-of-0.4.0.md)
 - [3917: The checks before 0.4.0](3917-the-checks-before-0.4.0.md)
 - [4895: The promises after the changes for crowds, stripes and upgrades](4895-promises-after-the-last-changes.md)
+- [4970: The promise check of 0.5.0](4970-the-promise-check-of-0.5.0.md)
 
 ## Seeds of the simulator
 

@@ -3,7 +3,7 @@
 A model that had not seen embedps followed the README and the docs, and read no source until the cluster's tasks were done. No outside user took part.
 All nodes ran on one machine that was heavily loaded with other work, and each task was tried once. The cluster's tasks ran on builds ab0fc2c0 and ec1c8083, and `Checkpoints` on cd35156a.
 
-It found no loss and no wrong answer. Three steps did not work as written, and the docs were changed for each.
+It found no loss and no wrong answer. Four steps did not work as written, and the docs were changed for each.
 
 ## What was tried
 
@@ -17,6 +17,7 @@ A worker added 1 to 500 rows in each step, and at the end compared the rows with
 | The Python blocks of ten pages of 0.4.0, and its examples `life` and `movielens` (one seed) | All ran unchanged on the new package. |
 | The `torchrun` example of 0.4.0, killed under 0.4.0 and restarted under 0.5.0 | It raised at the 33rd replayed batch. The upgrade page has that step, and with it the job finished. |
 | `make demo` in a fresh clone of 9dc15db9 | It built in 12 minutes at low priority, and kept the promises. |
+| `make wheel` there, and the wheel in a new environment | It built in 6 minutes. Outside the checkout, the worker's steps counted once, and `embedps bench --rows 200000` kept the promises. |
 
 Not tried: Ray, Kubernetes, containers, TLS, S3, `recover`, and most shell blocks of 0.4.0's pages.
 
@@ -27,6 +28,7 @@ Not tried: Ray, Kubernetes, containers, TLS, S3, `recover`, and most shell block
 | "Start a node. Run `embedps drain OLD`." | The drain came before the new node had joined, and was refused with "add a node first". | The steps now wait until `status` lists the node. |
 | Run the pages' examples in order, on one cluster | The page on tables raised `TableConflict` for `tags`, and its `items` clashed with the README's. The test of the examples misses this, since it drops all tables between pages. | Those tables have other names. Eleven pages now run in order on one cluster. |
 | "Replicas move to them by themselves." | Four new nodes stayed empty while a killed node was within its grace period. | The page says so. |
+| `embedps bench` with its default table | It used up the free disk with its 16 million rows, failed with a clear error, and removed its files. The benchmark's own README warns of that, but had not been read. | The list of commands now gives the size. |
 
 One upgrade step worked, but looked as if it had failed. A job that moves to `Checkpoints` must load its old checkpoint itself, and `resume()` gives the same warning whether or not it has.
 Without that load, the dense layers start untrained on trained rows. The step now says both. An error, or a way to adopt the old checkpoint, would be safer than a warning.

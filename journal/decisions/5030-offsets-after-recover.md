@@ -21,3 +21,7 @@ We had planned to record the shards' histories, but the map can show a new one l
 and on the day of the test that ended so near a multiple of 2^39 that every child passed it. A test of a split after a recovery caught that. Comparing the indexes has no such edge.
 
 **The price.** A recovery that lost nothing looks the same, so the job then repeats the steps since its checkpoint needlessly. Each sample still counts once.
+
+**The final rule** compares the tables' IDs, which every restore changes, in place of their order. It also closes the case that 5060 left open, and the restore of an older log by itself.
+A job with offsets now keeps its rows only if no shard was recovered, the log's table is the same, and at least one trained table is. We considered keeping the rows of a whole snapshot in which no step is half pushed.
+But two restores of different snapshots look the same, so such a job goes back too, and `test_after_a_restore` expects the checkpoint's step in all its cases.

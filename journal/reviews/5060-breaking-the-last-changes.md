@@ -13,7 +13,7 @@ In these cases `resume` kept the rows and gave no warning. The tests are in `tes
 | The same after a drop of the table, which is its other advice | Samples counted twice. | It goes back if the table is gone. |
 | A restore of such a backup into a new cluster | Samples counted twice. | The same. |
 | A restore of it after a roll-back | Samples counted twice, or were skipped. | It goes back if its tables have all become younger than that of the offsets. |
-| A restore of a whole snapshot, in which one shard's cut lacks the ranges of a batch that another's has | Samples counted twice. Two snapshots stood for the two cuts. | **Open**, and in the known issues. |
+| A restore of a whole snapshot, in which one shard's cut lacks the ranges of a batch that another's has | Samples counted twice. Two snapshots stood for the two cuts. | It was left open here, and [5030](../decisions/5030-offsets-after-recover.md) has the fix. |
 
 The folder now records the order of the job's tables when it starts. An empty file, `has-offsets`, says that the table of offsets was created later, since a job may die before its next checkpoint.
 An operator's roll-back now records the log indexes too, or the next resume would repeat it.

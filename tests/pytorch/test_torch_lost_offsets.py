@@ -75,12 +75,23 @@ def test_after_a_restore(cluster, start_cluster, life, tmp_path, into, has_offse
     with cluster.connect() as operator:
         operator.restore(tmp_path / "backup")
     with life(address=cluster.address) as job:
-        assert_resumes_at(job, 3 if has_offsets else 1)
+        assert_resumes_at(job, 1)
 
 
-@pytest.mark.open_bug(
-    "`offsets` can repeat samples after the restore of a snapshot from the middle of a step"
-)
+@pytest.mark.parametrize("with_rows", [False, True])
+def test_after_the_restore_of_an_older_log(life, client, tmp_path, with_rows):
+    with life() as job:
+        train(job, job.checkpoints.resume(), 1)
+        job.client.snapshot(tmp_path / "log", tables=[offsets_table(job)]).result()
+        train(job, 1, 3)
+        job.client.snapshot(tmp_path / "rows", tables=list(job.tables.values())).result()
+    client.restore(tmp_path / "log")
+    if with_rows:
+        client.restore(tmp_path / "rows")
+    with life() as job:
+        assert_resumes_at(job, 0)
+
+
 def test_after_the_restore_of_a_cut_that_lacks_a_half_pushed_steps_ranges(life, client, tmp_path):
     """Two snapshots stand for two shards, which are cut at different moments."""
     with life() as job:

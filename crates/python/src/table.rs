@@ -47,6 +47,12 @@ impl Table {
         self.origin() == old.origin() && self.0.id > old.0.id
     }
 
+    /// Within a cluster, it stays the same through renames. A restore gives a new one.
+    #[getter]
+    fn id(&self) -> u64 {
+        self.0.id.0
+    }
+
     /// Within a cluster, it stays the same through renames and restores.
     #[getter]
     fn origin(&self) -> u64 {

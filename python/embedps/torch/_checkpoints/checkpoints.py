@@ -295,7 +295,7 @@ class Checkpoints:
         self._last = span.start, job.model.steps()
         client, name, timeout = self._client, self._folder.record.offsets, self._timeout
         replayed = self._ranks.first(lambda: start_at(client, name, span, timeout))
-        is_new = name not in self._folder.record.tables_by_age
+        is_new = name not in self._folder.record.table_ids
         note = partial(lost_offsets.note_log, self._folder.store) if is_new else None
         self._offsets = Offsets(client, name, self._ranks.own, span.end, replayed, note, timeout)
 

@@ -99,8 +99,8 @@ class Record:
     start: int = 0
     # Each shard's first hash and log index when it started, which tell whether one was recovered since.
     log_indexes: list[list[int]] = field(default_factory=list)
-    # The tables that it trained and that of its offsets, oldest first. A restore of some changes the order.
-    tables_by_age: list[str] = field(default_factory=list)
+    # By name, those of the tables that it trained and of its offsets. A restore changes them.
+    table_ids: dict[str, str] = field(default_factory=dict)
     # The writers of the jobs before it, in case somebody restores their rows.
     earlier_writers: list[Writers] = field(default_factory=list)
     # That of a fork's tables.

@@ -76,7 +76,7 @@ class Offsets:
     """Those of one rank, from a resume on. The steps below `replay_end` may have reached some shards.
 
     Args:
-        note: It is called once the log's table exists, before this object first writes to it.
+        note: It is called with the log's table, before this object first writes to it.
     """
 
     def __init__(
@@ -86,7 +86,7 @@ class Offsets:
         rank: int,
         replay_end: int,
         replayed: Replayed,
-        note: Callable[[], None] | None,
+        note: Callable[[Table], None] | None,
         timeout: float,
     ) -> None:
         self._client, self._name, self._note, self._timeout = client, name, note, timeout
@@ -104,7 +104,7 @@ class Offsets:
         if self._table is None:
             table = self._client.table(self._name, _DIM, timeout=self._timeout)
             if self._note is not None:
-                self._note()
+                self._note(table)
             self._table = table
         ranges, new = {}, {}
         for partition, offered in available.items():

@@ -81,6 +81,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [4601: Ticks crowded out the inputs of a node with many replicas](4601-ticks-crowded-out-the-inputs.md)
 - [4631: More turns for a node that is nearly idle (not merged)](4631-more-turns-for-an-idle-node.md) (superseded)
 - [4700: An overloaded set finishes steps before it begins new ones](4700-finish-steps-before-beginning-new-ones.md)
+- [4990: A crowd's receive buffers use the memory that is spare](4990-a-crowds-buffers-use-spare-memory.md)
 - [4741: Leaders rest when a zone returns (not merged)](4741-rests-when-a-zone-returns.md) (superseded)
 - [4763: A lone worker gets more turns](4763-turns-for-a-lone-worker.md)
 - [4900: A replay gets the time that its leader can spare](4900-a-replay-gets-the-spare-time.md)

@@ -3,7 +3,7 @@
 **Result.** The servers cost what 656121a's do, and 12 to 53% less than the first version's. A PyTorch worker costs 0.39 to 0.63 of what it did. Most targets are missed.
 
 **Method.** Versions and peers took turns on two virtual Zen 3s of 32 cores. The first ran 0.3.0, for workers and eviction. The second ran a04edc56, so later fixes, among them those to hedges and saturation, are untimed.
-[The log](../../benchmarks/results/present.txt) has every run of the servers, and marks the spells in which the host withheld CPUs. Time ran out before the third round of most faults, `one-shard`, `one-set` and `real-step`.
+[The log](2581-the-closing-timing.txt) has every run of the servers, and marks the spells in which the host withheld CPUs. Time ran out before the third round of most faults, `one-shard`, `one-set` and `real-step`.
 The old versions ran no 60 s window and no fault on disk, and 0dce483 no `one-shard`. Neither has `real-step`.
 
 ## The servers

@@ -13,6 +13,8 @@ These are past runs. [The benchmarks](../../docs/benchmarks.md) have the current
 - [1664: Beside ps-lite, with a table as tuned as ours](1664-beside-ps-lite.md)
 - [2580: The figures of 0.1.0](2580-the-figures-of-0.1.0.md)
 - [2581: The closing timing of 0.4.0](2581-the-closing-timing.md)
+- [4991: The closing timing of 0.5.0](4991-the-closing-timing-of-0.5.0.md)
+- [4992: The figures that were published with 0.4.0](4992-the-figures-of-0.4.0.md)
 - [2582: The open questions of the closing timing](2582-the-open-questions-of-the-closing-timing.md)
 
 ## Runs on many machines

@@ -10,7 +10,7 @@ Most ran while the last fixes were still being made, so each names its commit.
 | [Planted bugs](3890-planted-bugs-after-the-round-of-fixes.md) | 6c89af9f | All 317 are caught, after two tests were added. |
 | Upgrades of running clusters of 0.3.0, under about 80 faults | 09833fd6 | Every push was exact. The 17 Python examples of 0.3.0 passed. |
 | `make demo` in a fresh clone, and `pip install` from a git URL | f086fb27 | Both work. |
-| [Speed beside 0.3.0](../../docs/benchmarks.md#what-do-the-fixes-since-030-cost) | 20b16dda | The top rate is 11% lower. Nothing was tuned. |
+| [Speed beside 0.3.0](../measurements/4992-the-figures-of-0.4.0.md#what-do-the-fixes-since-030-cost) | 20b16dda | The top rate is 11% lower. Nothing was tuned. |
 
 ## The five cases
 

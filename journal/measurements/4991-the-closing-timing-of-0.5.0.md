@@ -2,7 +2,7 @@
 
 **Result.** No run broke a promise, and no step failed. A row costs about what it does on 41a38813. Most targets for overload are met, and most for speed are missed.
 
-**Method.** This build, 41a38813 and 0dce483 took turns for three rounds. [The log](../../benchmarks/results/present.txt) has every run and its command.
+**Method.** This build, 41a38813 and 0dce483 took turns for three rounds. The build is 19c6d713 for the peers and the variants, and 06550533 for the rest. [The log](../../benchmarks/results/present.txt) has every run and its command.
 To save time, we ran three jobs at once on one machine. **That was a mistake:** the same job's cost varied by half, and every version fell behind at times.
 So the faults in memory and the run of 60 s were timed again alone, and both sets are in the log.
 

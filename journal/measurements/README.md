@@ -31,6 +31,7 @@ These are past runs. [The benchmarks](../../docs/benchmarks.md) have the current
 - [4620: One overloaded set on real machines](4620-overload-on-real-machines.md)
 - [4740: The targets of the full shape, on 256 machines](4740-the-full-shape-on-256-machines.md)
 - [4920: The full shape on 1,000 machines, a second time](4920-the-full-shape-on-1000-machines.md)
+- [4921: Where the time goes at full size](4921-where-the-time-goes-at-full-size.md)
 
 ## Overload and faults
 

@@ -93,3 +93,4 @@ Both are caught now. The first build of each kind took 20 minutes, and most late
 - **`--writers` 7200118** leaves a removed replica's files behind in memory mode. It is in the known issues, and its cause is not known.
 - **`--rollbacks` 7201225** says that a worker misses its own pushes. Its trace shows no wrong answer: all disks had gone back, `recover` had accepted the loss, and the worker was told of it before those pulls returned.
   So we suspect the simulator's ledger, but did not find the fault in it.
+  A second reading found it. Shard 0 had not halted, so `recover` restarted it only for being on old disks, and `disaster.rs` excuses no loss for such a restart. The rollback had already lost the pushes. We did not trace why the worker had not halted that shard before.

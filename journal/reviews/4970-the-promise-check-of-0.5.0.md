@@ -61,7 +61,9 @@ The first form of `resumed-job` missed a bug that we planted in the replay of of
 PROMISES.md has gained P91 to P100. Other tests hold P89, P90, P92, P93, P95 to P97 and P99, which have no scenario.
 
 The soak ran on cd35156a. In its first 40 minutes it recorded 1,395 faults and 42,000 pushes, and only P21 broke: it killed a node as a drain began, while another had just been given up, so the drain was rightly refused.
-The scenario now waits until a drain is accepted. Judging that record took six minutes. `check.py show` gives false alarms for the last seconds of a run that is still going.
+The whole hour had 1,922 faults, 107,990 pulls and 60,130 pushes, and broke nothing else. The oldest data was 146 ms behind, and the replicas were identical at the end.
+Beside it, the benchmark's 300 workers kept their promises too, through 2,283 elections and 548 restarts. Of their 361,701 steps, 49,372 failed. The soak often takes three or all of its five nodes down, and the errors that we read name shards without a majority.
+The scenario now waits until a drain is accepted, and has not run for an hour in that form. Judging that record took six minutes. `check.py show` gives false alarms for the last seconds of a run that is still going.
 
 ## Planted bugs
 

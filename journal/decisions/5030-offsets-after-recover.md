@@ -25,3 +25,6 @@ and on the day of the test that ended so near a multiple of 2^39 that every chil
 **The final rule** compares the tables' IDs, which every restore changes, in place of their order. It also closes the case that 5060 left open, and the restore of an older log by itself.
 A job with offsets now keeps its rows only if no shard was recovered, the log's table is the same, and at least one trained table is. We considered keeping the rows of a whole snapshot in which no step is half pushed.
 But two restores of different snapshots look the same, so such a job goes back too, and `test_after_a_restore` expects the checkpoint's step in all its cases.
+
+A second reader then found two more ways past that rule: the restore of only one of several tables, and a restore after a roll-back had dropped the log.
+So the restore of any table now takes the job back, and the folder remembers that it once had a log. A swap of some of the tables does not, since the job could not go back to a table of another width.

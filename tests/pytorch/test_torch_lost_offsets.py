@@ -92,6 +92,28 @@ def test_after_the_restore_of_an_older_log(life, client, tmp_path, with_rows):
         assert_resumes_at(job, 0)
 
 
+def test_after_the_restore_of_one_table_from_another_line(life, client, tmp_path):
+    with life() as job:
+        train(job, job.checkpoints.resume(), 1)
+        job.checkpoints.save(1)
+        train(job, 1, 3, EARLY_ENDS)
+        job.client.snapshot(tmp_path / "backup", tables=[job.tables["a"]]).result()
+        train(job, job.checkpoints.roll_back(), 4)
+    client.restore(tmp_path / "backup")
+    with life() as job:
+        assert_resumes_at(job, 1)
+
+
+def test_after_a_restore_beside_no_log_at_all(life, client, tmp_path):
+    with life() as job:
+        train(job, job.checkpoints.resume(), 3)
+        job.client.snapshot(tmp_path / "backup", tables=list(job.tables.values())).result()
+        assert job.checkpoints.roll_back(step=0) == 0
+    client.restore(tmp_path / "backup")
+    with life() as job:
+        assert_resumes_at(job, 0)
+
+
 def test_after_the_restore_of_a_cut_that_lacks_a_half_pushed_steps_ranges(life, client, tmp_path):
     """Two snapshots stand for two shards, which are cut at different moments."""
     with life() as job:

@@ -101,6 +101,8 @@ class Record:
     log_indexes: list[list[int]] = field(default_factory=list)
     # By name, those of the tables that it trained and of its offsets. A restore changes them.
     table_ids: dict[str, str] = field(default_factory=dict)
+    # Whether any job has had a table of offsets. A roll-back may have dropped it since.
+    had_offsets: bool = False
     # The writers of the jobs before it, in case somebody restores their rows.
     earlier_writers: list[Writers] = field(default_factory=list)
     # That of a fork's tables.

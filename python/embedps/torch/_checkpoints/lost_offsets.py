@@ -18,7 +18,9 @@ _NOTE = "offsets-id"
 
 def write_start(job: Job, folder: Folder, record: Record, log_indexes: list[list[int]]) -> None:
     """Writes the record of a job that is about to train."""
-    folder.write(replace(record, table_ids=_present_ids(job, record), log_indexes=log_indexes))
+    present = _present_ids(job, record)
+    had_offsets = record.had_offsets or record.offsets in _earlier_ids(job, folder) | present
+    folder.write(replace(record, table_ids=present, log_indexes=log_indexes, had_offsets=had_offsets))
     job.ranks.first(lambda: folder.store.delete(_NOTE))
 
 
@@ -31,18 +33,28 @@ def why_in_doubt(job: Job, folder: Folder, entry: Entry, span: Span) -> str | No
     """For a resume that would keep the rows, and load `entry`."""
     if span.end == 0:
         return None
-    record, store, log = folder.record, folder.store, folder.record.offsets
-    noted = job.ranks.first(lambda: {log: store.read(_NOTE).decode()} if _NOTE in store.list()[0] else {})
-    earlier, present = noted | record.table_ids, _present_ids(job, record)
-    if log not in present:
-        return f"the table of offsets, {log!r}, is gone" if log in earlier or entry.has_offsets else None
+    record, log = folder.record, folder.record.offsets
+    earlier, present = _earlier_ids(job, folder), _present_ids(job, record)
+    if log not in present and (log in earlier or entry.has_offsets):
+        return f"the table of offsets, {log!r}, is gone"
+    if log not in present and not record.had_offsets:
+        return None
     if job.positions.is_recovered_since(record.log_indexes):
         return "`recover` may have lost offsets"
-    is_kept = {name: it == present[name] for name, it in earlier.items() if name in present}
+    names = earlier.keys() & present.keys()
+    changed = {it for it in names if earlier[it] != present[it]}
+    # A restore keeps a table's origin, and a swap does not.
+    is_any_restored = any(earlier[it].rpartition("/")[0] == present[it].rpartition("/")[0] for it in changed)
     # Shards are cut at different moments, so even one snapshot may have a batch without its ranges.
-    if not is_kept.pop(log, True) or (is_kept and not any(is_kept.values())):
+    if is_any_restored or log in changed or (changed and changed == names - {log}):
         return "restored rows and offsets may be of different steps"
     return None
+
+
+def _earlier_ids(job: Job, folder: Folder) -> dict[str, str]:
+    record, store = folder.record, folder.store
+    noted = job.ranks.first(lambda: store.read(_NOTE).decode() if _NOTE in store.list()[0] else None)
+    return ({} if noted is None else {record.offsets: noted}) | record.table_ids
 
 
 def _present_ids(job: Job, record: Record) -> dict[str, str]:
@@ -53,4 +65,4 @@ def _present_ids(job: Job, record: Record) -> dict[str, str]:
 
 
 def _id_of(table: Table) -> str:
-    return f"{table._connection.cluster}/{table._native.id}"
+    return f"{table._connection.cluster}/{table._native.origin}/{table._native.id}"

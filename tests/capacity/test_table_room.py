@@ -166,7 +166,7 @@ def test_a_folder_whose_tables_killed_the_last_release_starts_and_they_can_be_dr
         assert sorted(client.tables()) == sorted(["kept", *names])
         assert (client.table("kept").pull(ids, timeout=PATIENCE_S) == 1).all()
         # The folder is of level 1, where nothing can be dropped.
-        eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+        eventually(lambda: "level 4" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
         for name in names:
             client.drop_table(name, PATIENCE_S)
     eventually(lambda: "below the memory limit again" in cluster.nodes[0].log.read_text(), "room")

@@ -24,7 +24,7 @@ def test_a_copy_from_before_finalize_goes_with_its_source(
         (follower := follow(source, destination)).wait_until_level("early")
         follower.kill()
         eventually(
-            lambda: "level 3" in destination.run("upgrade", "finalize", check=False).stdout, "finalize"
+            lambda: "level 4" in destination.run("upgrade", "finalize", check=False).stdout, "finalize"
         )
         trainer.table("late", 4)
         follow(source, destination).wait_until_level("late")

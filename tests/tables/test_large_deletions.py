@@ -72,7 +72,7 @@ def test_at_level_1_a_large_one_deletes_nothing_and_names_the_upgrade_step(
         assert "split the call" in str(delete_huge())
         assert table.stats(PATIENCE_S)["rows"] == 7
 
-        eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+        eventually(lambda: "level 4" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
         eventually(lambda: not delete_huge(), "every leader to know the level")
         assert table.stats(PATIENCE_S)["rows"] == 0
 

@@ -32,5 +32,5 @@ def test_a_train_token_drops_no_table_that_was_swapped_in_before_finalize(
                 job.drop_table("t", PATIENCE_S)
             assert "t" in owner.tables()
             eventually(
-                lambda: "level 3" in destination.run("upgrade", "finalize", check=False).stdout, "finalize"
+                lambda: "level 4" in destination.run("upgrade", "finalize", check=False).stdout, "finalize"
             )

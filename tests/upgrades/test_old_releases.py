@@ -111,11 +111,11 @@ def test_the_folders_reach_the_newest_level_with_every_row_and_state(start_clust
             assert all(prefix + QUOTA_PREFIX in quotas for prefix in PREFIXES), quotas
 
     assert_same()
-    eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+    eventually(lambda: "level 4" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
     for node in cluster.nodes:
         node.stop()
     cluster.start()
-    assert cluster.wait_healthy()["level"] == 3
+    assert cluster.wait_healthy()["level"] == 4
     assert_same()
     with embedps.connect(cluster.address, writer=WRITER) as client:
         assert_whole(client, sample, has_writers=True)
@@ -128,7 +128,7 @@ def test_the_folders_can_be_split(start_cluster: StartCluster, sample: Path) -> 
     cluster = open_folders(start_cluster, sample, TRAINED, 3)
     split = ["split", "--shards", str(2 * len(cluster.status()["shards"]))]
     assert "embedps upgrade finalize" in cluster.run(*split, check=False).stderr
-    eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+    eventually(lambda: "level 4" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
     cluster.run(*split)
     with embedps.connect(cluster.address, writer=WRITER) as client:
         assert_whole(client, sample, has_writers=True)
@@ -150,7 +150,7 @@ def test_the_folders_take_bfloat16_state_once_the_upgrade_is_finalized(
         for way in ways:
             with pytest.raises((ValueError, embedps.Error), match=r"is at level 1.*embedps upgrade finalize"):
                 way()
-        eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+        eventually(lambda: "level 4" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
         for way in ways:
             way()
         other.drop_table("bfloat16")
@@ -176,7 +176,7 @@ def test_a_name_that_was_reused_before_the_upgrade_is_blocked_after_recover_from
     with cluster.connect() as client:
         client.forget_writer("reused", PATIENCE_S)
     count_up(20)
-    eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+    eventually(lambda: "level 4" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
     # Some shard must outlast the loss.
     cluster.prepare = lambda _: None
     cluster.environment["EMBEDPS_ADDRESS"] += f",{cluster.add_node().address}"
@@ -285,7 +285,7 @@ def test_a_swap_and_a_drop_wait_for_the_upgrade_of_level_1_to_be_finalized(
             with pytest.raises((ValueError, embedps.Error), match=r"is at level 1.*embedps upgrade finalize"):
                 change()
         assert [client.table(name).dim for name in names] == [1, 2]
-        eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+        eventually(lambda: "level 4" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
         client.rename_table(*names, swap=True)
         assert [client.table(name).dim for name in names] == [2, 1]
         client.drop_table(names[0])
@@ -300,7 +300,7 @@ def test_loaded_tables_and_writers_go_on_once_the_upgrade_is_finalized(
     cluster = open_folders(start_cluster, sample, TRAINED, 3)
     with embedps.connect(cluster.address, writer=WRITER) as client:
         rows = client.clone_table("adam", "cloned").pull(IDS, PATIENCE_S)
-        eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+        eventually(lambda: "level 4" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
         client.rename_table("cloned", "renamed")
         cluster.run("split", "--shards", str(len(cluster.status()["shards"]) + 1))
         assert_array_equal(client.table("renamed").pull(IDS, PATIENCE_S), rows)
@@ -325,7 +325,7 @@ def test_tables_are_created_and_changed_before_the_upgrade_is_finalized(
         if can_drop:
             client.drop_table("c")
         assert set("abcd") & set(client.tables()) == set("ad" if can_drop else "acd")
-        eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+        eventually(lambda: "level 4" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
         table.alter(lifetime=embedps.Lifetime(expire_after=999, admit_after=2))
         with pytest.raises(embedps.TableConflict, match="max_gradient"):
             client.open_tables({"a": first})

@@ -52,7 +52,7 @@ def test_a_recover_that_parks_ends_the_way_back_for_all_nodes(
     assert "NO WAY BACK" in cluster.run("recover", "--yes", later).stdout
     eventually(lambda: parked(cluster).get("lost"), "the shard to park the table")
     eventually(lambda: one_way_nodes(cluster) == {node.address for node in cluster.nodes}, "all floors")
-    eventually(lambda: "level 3" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
+    eventually(lambda: "level 4" in cluster.run("upgrade", "finalize", check=False).stdout, "finalize")
     cluster.run("tables", "adopt", "lost", "--empty")
 
 

@@ -95,7 +95,7 @@ impl<'a> Attack<'a> {
         // Some clusters were made by the last release, and their upgrade is yet to be finalized.
         let is_upgraded = input.len() % 4 == 3 && durability == Durability::Disk;
         let levels =
-            if is_upgraded { Levels::new(1, 1 + (input.len() / 4 % 2) as u16) } else { Levels::OURS };
+            if is_upgraded { Levels::new(1, 1 + (input.len() / 4 % 3) as u16) } else { Levels::OURS };
         let (cluster, client) =
             (Cluster::new(nodes, levels), Client::new("honest", SPECS[dice.below(SPECS.len())]));
         let mut attack = Self { dice, cluster, client, paths: BTreeSet::new(), specimens: BTreeMap::new() };

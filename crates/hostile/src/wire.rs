@@ -34,12 +34,13 @@ fn check_round_trip<M: Message + Clone + Debug>(message: M) {
     let sent: M = decode(encode(message.clone()).to_bytes()).expect("what was encoded decodes");
     // Only these have their layout from the cluster's level, and so leave out the fields of later ones. Births of 0 are implied.
     let text = format!("{message:?}");
-    if message.layout() == Layout::Third
+    if message.layout() == Layout::Fourth
         || !["Frame {", "Report(", "Recover(", "births: [0"].iter().any(|it| text.contains(it))
     {
         assert_eq!(format!("{sent:?}"), text);
     }
-    let back: M = decode(encode_in(Layout::Third, message.clone()).to_bytes()).expect("also with all fields");
+    let back: M =
+        decode(encode_in(Layout::Fourth, message.clone()).to_bytes()).expect("also with all fields");
     // As text, because a NaN does not equal itself.
     assert_eq!(format!("{back:?}"), format!("{message:?}"));
 }

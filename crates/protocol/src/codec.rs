@@ -35,6 +35,9 @@ pub const MAX_READ_REQUEST_BYTES: usize = 32 << 20;
 const SECOND_LAYOUT: u32 = 0b10 << 30;
 /// Likewise in [`Layout::Third`]. To a program of level 2, such a head is too long.
 const THIRD_LAYOUT: u32 = 0b11 << 30;
+/// Likewise in [`Layout::Fourth`]. To a program of level 3, such a head is too long.
+const FOURTH_LAYOUT: u32 = 0b01 << 30;
+const LAYOUT_BITS: u32 = 0b11 << 30;
 
 /// Opens what stands for a payload that was left out. A batch is made of whole words, so this can be none.
 const LEFT_OUT: &[u8; 7] = b"omitted";
@@ -135,6 +138,7 @@ fn encode_head_in(layout: Layout, message: impl Message, lengths: &[usize]) -> B
         Layout::First => 0,
         Layout::Second => SECOND_LAYOUT,
         Layout::Third => THIRD_LAYOUT,
+        Layout::Fourth => FOURTH_LAYOUT,
     };
     let head_bytes = (head.len() - 4) as u32 | layout_bits;
     head[..4].copy_from_slice(&head_bytes.to_le_bytes());
@@ -143,13 +147,13 @@ fn encode_head_in(layout: Layout, message: impl Message, lengths: &[usize]) -> B
 
 /// How long an encoded message says that its head is.
 pub fn head_bytes(encoded: &[u8]) -> usize {
-    let layout_bits = if layout_of(encoded) == Layout::First { 0 } else { THIRD_LAYOUT };
-    encoded.first_chunk().map_or(0, |length| (u32::from_le_bytes(*length) & !layout_bits) as usize)
+    encoded.first_chunk().map_or(0, |length| (u32::from_le_bytes(*length) & !LAYOUT_BITS) as usize)
 }
 
 /// The layout that an encoded message says that its head has.
 pub fn layout_of(encoded: &[u8]) -> Layout {
-    match encoded.first_chunk().map(|length| u32::from_le_bytes(*length) & THIRD_LAYOUT) {
+    match encoded.first_chunk().map(|length| u32::from_le_bytes(*length) & LAYOUT_BITS) {
+        Some(FOURTH_LAYOUT) => Layout::Fourth,
         Some(THIRD_LAYOUT) => Layout::Third,
         Some(SECOND_LAYOUT) => Layout::Second,
         _ => Layout::First,

@@ -19,11 +19,13 @@ pub enum Layout {
     First,
     /// And those of level 2.
     Second,
-    /// All.
+    /// And those of level 3.
     Third,
+    /// All.
+    Fourth,
 }
 
-thread_local!(static CURRENT: Cell<Layout> = const { Cell::new(Layout::Third) });
+thread_local!(static CURRENT: Cell<Layout> = const { Cell::new(Layout::Fourth) });
 
 impl Layout {
     /// Serializes and deserializes in this layout during `work`.
@@ -40,7 +42,11 @@ impl Layout {
 
     /// The fullest that every node of a cluster at this level reads.
     pub fn of(level: Level) -> Self {
-        if level >= Level::THIRD { Self::Third } else { Self::second_if(level == Level::SECOND) }
+        match level {
+            _ if level >= Level::FOURTH => Self::Fourth,
+            Level::THIRD => Self::Third,
+            _ => Self::second_if(level == Level::SECOND),
+        }
     }
 
     pub(crate) fn second_if(is_needed: bool) -> Self {
@@ -72,6 +78,16 @@ pub fn omits_before_3<T>(_: &T) -> bool {
 /// Its `deserialize_with`.
 pub fn added_in_3<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
     if CURRENT.get() < Layout::Third { Ok(T::default()) } else { T::deserialize(from) }
+}
+
+/// The `skip_serializing_if` of a field that level 4 has added.
+pub fn omits_before_4<T>(_: &T) -> bool {
+    CURRENT.get() < Layout::Fourth
+}
+
+/// Its `deserialize_with`.
+pub fn added_in_4<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
+    if CURRENT.get() < Layout::Fourth { Ok(T::default()) } else { T::deserialize(from) }
 }
 
 /// For a list that is never empty, and of which the first layout has only the first item.

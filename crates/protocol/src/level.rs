@@ -47,6 +47,8 @@ impl Level {
     pub const SECOND: Self = Self(2);
     /// That of release 0.5.0.
     pub const THIRD: Self = Self(3);
+    /// That of the release after 0.5.0.
+    pub const FOURTH: Self = Self(4);
 }
 
 impl Default for Level {
@@ -57,7 +59,7 @@ impl Default for Level {
 
 impl Levels {
     /// The levels of this program.
-    pub const OURS: Self = Self::new(1, 3);
+    pub const OURS: Self = Self::new(1, 4);
     /// Its versions of the workers' protocol: the [`crate::WorkerMap`], and the requests that do not [follow the level](crate::Op::follows_level).
     pub const OF_WORKERS: Self = Self::new(1, 1);
 

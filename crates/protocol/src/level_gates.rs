@@ -36,7 +36,7 @@ impl Level {
     /// The answer to a request of this level that comes too early. `fact` says how that shows.
     pub fn refuse(self, fact: &str) -> Answer {
         Answer::Refused(Refusal::Invalid(format!(
-            "this needs level {self}, and {fact}; restart all nodes with release 0.5.0 or later, and run \
+            "this needs level {self}, and {fact}; restart all nodes with the newest release, and run \
              `embedps upgrade finalize`"
         )))
     }
@@ -196,7 +196,9 @@ impl Answer {
             Self::Writers(page) | Self::CutWriters(page) => {
                 Layout::second_if(page.births.iter().any(|born| *born > 0))
             }
-            Self::Report(report) if report.has_ancestry() => Layout::Third,
+            Self::Report(report) if report.has_ancestry() => {
+                Layout::of(report.folder_levels.active.max(Level::THIRD))
+            }
             Self::Report(report) => Layout::of(report.folder_levels.active),
             _ => Layout::First,
         }

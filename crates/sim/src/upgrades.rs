@@ -15,9 +15,9 @@ const TRIES: usize = 20;
 const NEW: Levels = Levels::OURS;
 
 impl Plan {
-    /// A release of level 1 or 2 founds the cluster, and the workers want a table that needs level 2.
+    /// A release of level 1, 2 or 3 founds the cluster, and the workers want a table that needs level 2.
     pub fn upgrading(mut self) -> Self {
-        let old = Levels::new(1, 1 + (self.seed % 2) as u16);
+        let old = Levels::new(1, 1 + (self.seed % 3) as u16);
         (self.limits.levels, self.workload.scratch, self.workload.scratch_has_state) = (old, true, true);
         self
     }

@@ -15,7 +15,8 @@ use crate::context::Env;
 
 /// What this node sends to the third one.
 pub(crate) fn wrap(env: &Env, to: &Address, note: Note) -> Note {
-    let layout = if env.levels.active >= Level::THIRD { Layout::Third } else { note.layout() };
+    let layout =
+        if env.levels.active >= Level::THIRD { Layout::of(env.levels.active) } else { note.layout() };
     Note::Forward { from: env.address.clone(), to: to.clone(), note: encode_in(layout, note).to_bytes() }
 }
 

@@ -8,20 +8,23 @@ import math
 import time
 import weakref
 from collections.abc import Callable, MutableMapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from threading import Thread, current_thread
 from typing import Any
 
-from embedps import _callers, _ending, _exit_code, _native
+from embedps import _callers, _ending, _executors, _exit_code, _native
 from embedps._arguments import DEFAULT_TIMEOUT_S, waits_in_line
 from embedps._background import Background, still_unsent
 from embedps._batches import Batches
-from embedps._errors import Error
+from embedps._errors import Error, PushError, ShardUnavailable
 from embedps._replays import Replays
 
 # A forked child's first call may take so long to connect, or one that must not wait could never succeed.
 _MIN_RECONNECT_S = 1.0
+
+_connections: set["weakref.ref[Connection]"] = set()
 
 
 @dataclass
@@ -173,10 +176,10 @@ class Connection:
             raise
 
     def close_after(self, exception: BaseException, timeout: float) -> None:
-        """The caller must see that exception and no other. One of ours says enough about the pushes."""
+        """The caller must see that exception and no other. A `PushError` has told it that pushes fail."""
         self._closed = True
         if own := self._by_process.get(_native.this_process()):
-            own.close_unattended(timeout, is_expected=isinstance(exception, Error))
+            own.close_unattended(timeout, is_expected=isinstance(exception, PushError))
 
     def _own(self) -> _Own:
         return self._own_within(math.inf)[0]
@@ -197,5 +200,30 @@ class Connection:
         own = _Own(native, Background(native.is_at_lag_bound))
         _ending.close_with(self, partial(own.close_unattended, DEFAULT_TIMEOUT_S))
         _exit_code.cover_os_exit()
+        _connections.add(weakref.ref(self, _connections.discard))
+        _executors.after_each_task(_flush_all_unattended)
         # Threads may race to connect. No lock settles that, because a child could inherit it locked.
         return self._by_process.setdefault(_native.this_process(), own)
+
+
+def _open_here() -> list[Connection]:
+    living = (it for reference in _connections.copy() if (it := reference()) is not None)
+    return [it for it in living if not it._closed and _native.this_process() in it._by_process]
+
+
+def _flush_all_unattended() -> None:
+    """For when nothing can be raised. What the program has seen already is its own business."""
+    for connection in _open_here():
+        try:
+            connection.native.dismiss_seen()
+            connection.flush(DEFAULT_TIMEOUT_S)
+        except Exception as error:
+            _exit_code.fail(_exit_code.lost(error))
+
+
+def settle_all() -> None:
+    """Waits for the pushes of this process's clients. Those that fail are reported as usual."""
+    for connection in _open_here():
+        left_s = connection.background.wait_for_push(DEFAULT_TIMEOUT_S)
+        with suppress(ShardUnavailable):
+            connection.native.settle(left_s or 0.0)

@@ -98,9 +98,9 @@ class ClosedTooSoon(ShardUnavailable, PushError):
 
 
 class PushUnconfirmed(RuntimeError):
-    """In a daemonic process, such as a worker of `multiprocessing.Pool`, a push has failed or timed out.
+    """In a daemonic process, or in a task of a `ProcessPoolExecutor`, a push has failed or timed out.
 
-    It is no `Error`, since the push was sent and must not be repeated. Its `__cause__` says what happened.
+    It is no `Error`, since the push was sent and must not be repeated. Its message says what happened.
     """
 
     __module__ = "embedps"
@@ -117,9 +117,9 @@ class PushesLost(RuntimeWarning):
 
 
 class HugeGradient(RuntimeWarning):
-    """A push had gradients so large that the state of Adagrad, Adam or FTRL now holds their rows still.
+    """A push has gradients so large that the state of Adagrad, Adam or FTRL will hold their rows still.
 
-    It is a warning, and the push was sent.
+    It is a warning, which comes before the push is sent. If a filter makes it an error, nothing is sent.
 
     Attributes:
         table: The table's name.

@@ -4,12 +4,16 @@ import functools
 import operator
 import os
 import sys
+from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import NoReturn
 
 from embedps import _ending, _native
 from embedps._errors import PushError
+
+# Of the failures that the program has no way to learn of, each with its process.
+_messages: deque[tuple[tuple[int, int], str]] = deque(maxlen=16)
 
 
 def warn(message: str) -> None:
@@ -20,7 +24,15 @@ def warn(message: str) -> None:
 def fail(message: str, failure: _native.Failure | None = None) -> None:
     """The exit code is left alone if `failure` is marked as known by then."""
     (failure or _native.Failure()).occur()
+    if failure is None:
+        _messages.append((_native.this_process(), message))
     warn(message)
+
+
+def take_messages() -> list[str]:
+    """Of this process's failures since the last call, for a caller that has another way to report them."""
+    taken = [_messages.popleft() for _ in range(len(_messages))]
+    return [message for process, message in taken if process == _native.this_process()]
 
 
 @contextmanager

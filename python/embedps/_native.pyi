@@ -1,3 +1,4 @@
+from collections.abc import Callable
 from datetime import datetime
 from typing import Any, TypeAlias, final
 
@@ -13,6 +14,7 @@ _Contents: TypeAlias = tuple[list[str] | None, str, str | None]
 _Origins: TypeAlias = list[tuple[str, int]]
 
 VERSION: str
+HUGE_GRADIENT: float
 
 def run_command(this: list[str], args: list[str]) -> int: ...
 def this_process() -> tuple[int, int]: ...
@@ -78,7 +80,6 @@ class Layout:
 
 @final
 class Ack:
-    def largest_gradient(self) -> float: ...
     def wait(self, timeout: float) -> bool: ...
     def check(self) -> None: ...
 
@@ -159,6 +160,7 @@ class Client:
         partial: bool,
         batch: int | None,
         timeout: float,
+        on_huge: Callable[[], None] | None = None,
     ) -> tuple[Ack, NDArray[np.bool_] | None]: ...
     def lay_out(
         self,
@@ -180,6 +182,7 @@ class Client:
         pushed: list[tuple[list[Table], Layout, NDArray[Any], list[float], float | None]],
         batch: int | None,
         timeout: float,
+        on_huge: Callable[[], None] | None = None,
     ) -> Ack: ...
     def give_up(self, batches: list[tuple[Table, _Ids]], batch: int | None, why: str) -> int: ...
     def check_pushes(self, partial: bool) -> None: ...

@@ -45,8 +45,7 @@ if TYPE_CHECKING:
 
 # What `load` sends in one call.
 LOAD_CHUNK_BYTES = 4 << 20
-# After a gradient of this size, a step for one of size 1 is a millionth of the learning rate.
-HUGE_GRADIENT = 1e6
+HUGE_GRADIENT = _native.HUGE_GRADIENT
 
 
 class Table:
@@ -368,6 +367,7 @@ class Table:
         Raises:
             ShardUnavailable: A shard did not answer within `timeout` seconds.
             TableNotFound: The table was dropped, or replaced by a restore, before the last batch.
+            Error: An earlier read of this scan has raised, or was interrupted. Start a new scan.
         """
 
         def begin() -> _native.Scan:
@@ -478,31 +478,32 @@ def push(
         batches.append((native, keys, as_gradients(values, len(keys), table.dim)))
     client, left_s = connection.in_order(timeout)
     factors = [rate_factors[table.name] for table in gradients] if rate_factors else []
-    ack, sent = client.push(batches, factors, partial, as_batch(batch), left_s)
+
+    def on_huge() -> None:
+        for table, (_, keys, values) in zip(gradients, batches, strict=True):
+            warn_of_huge(table, keys, values, stacklevel=5)
+
+    ack, sent = client.push(batches, factors, partial, as_batch(batch), left_s, on_huge)
     if batch is not None:
         connection.batches.note_push([table.name for table in gradients], int(batch))
     handle = Handle(connection, ack, lambda: None)
-    # Whoever trains through an outage has accepted that some pushes fail.
-    _daemons.confirm(lambda: ack.wait(timeout) if partial else handle.result(timeout))
-    if ack.largest_gradient() >= HUGE_GRADIENT:
-        for table, (_, keys, values) in zip(gradients, batches, strict=True):
-            warn_of_huge(table, keys, values)
+    _daemons.confirm(lambda: handle.result(timeout))
     return handle, sent
 
 
-def warn_of_huge(table: Table, ids: Ids, gradients: Rows) -> None:
+def warn_of_huge(table: Table, ids: Ids, gradients: Rows, stacklevel: int = 1) -> None:
     # SGD keeps no memory of a gradient.
     if table._native.state_floats == 0 or table.optimizer.max_gradient < HUGE_GRADIENT:
         return
     hit = np.unique(ids[(np.abs(gradients) >= HUGE_GRADIENT).any(axis=1)])
     if len(hit):
         message = (
-            f"{len(hit)} rows of {table.name!r} were pushed a gradient of {HUGE_GRADIENT:g} or more, which "
+            f"{len(hit)} rows of {table.name!r} are pushed a gradient of {HUGE_GRADIENT:g} or more, which "
             f"the optimizer's state remembers, so they may hardly move again; the first IDs are "
             f"{hit[:5].tolist()}. table.assign(ids, table.pull(ids)) starts their state anew, and the "
             "optimizer's max_gradient prevents this"
         )
-        warnings.warn(HugeGradient(message, table.name, hit.tolist()), stacklevel=4)
+        warnings.warn(HugeGradient(message, table.name, hit.tolist()), stacklevel=stacklevel)
 
 
 def _native_table(connection: Connection, table: Table) -> _native.Table:

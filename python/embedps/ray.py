@@ -30,7 +30,7 @@ from ray._private.state import available_resources_per_node
 from ray.exceptions import RayError
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-from embedps import _ending
+from embedps import _connection, _ending
 from embedps._errors import Error
 from embedps._ports import claim, session_listens
 
@@ -171,8 +171,9 @@ class Cluster:
         return [address for address in self._servers if address in self._claimed]
 
     def stop(self) -> None:
-        """Stops the nodes. Their data stays, so another `start` brings the tables back."""
+        """Waits for this process's pushes, and stops the nodes. Their data stays for another `start`."""
         atexit.unregister(self._stop_at_exit)
+        _connection.settle_all()
         self._stopping.set()
         if self._watcher.is_alive():
             self._watcher.join()

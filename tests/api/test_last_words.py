@@ -9,7 +9,7 @@ import pytest
 from cluster import PATIENCE_S, Cluster, StartCluster
 
 BESIDE_A_RESTORE = """
-import sys, time, numpy as np, embedps
+import contextlib, sys, time, numpy as np, embedps
 client = embedps.connect()
 first, second = client.table("first", 1), client.table("second", 1)
 with embedps.connect() as operator:
@@ -69,6 +69,7 @@ def run(cluster: Cluster, folder: Path, script: str) -> subprocess.CompletedProc
     [
         ("", "pushes may be lost"),
         ("sys.exit(256)", "pushes may be lost"),
+        ("with contextlib.suppress(embedps.TableNotFound), client: client.table('x')", "pushes may be lost"),
         ("second.pull([7])", "an earlier push has failed"),
     ],
 )

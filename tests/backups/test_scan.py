@@ -1,5 +1,7 @@
 """`table.scan()` gives each row once, or raises."""
 
+import signal
+
 import numpy as np
 import pytest
 
@@ -39,3 +41,33 @@ def test_it_outlasts_a_split_and_a_crash_but_not_a_drop(start_cluster: StartClus
         client.drop_table("t", timeout=PATIENCE_S)
         with pytest.raises(embedps.TableNotFound):
             scan.read_all()
+
+
+def test_one_that_has_raised_names_a_shard_and_never_passes_for_complete(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, shards=2, replicas=1)
+    with cluster.connect() as client:
+        table = client.table("t", WEIGHTS.shape[1])
+        table.load(WEIGHTS, timeout=PATIENCE_S)
+        scan = table.scan(2)
+        next(scan)
+        cluster.nodes[0].pause()
+        with pytest.raises(embedps.ShardUnavailable) as raised:
+            scan.read_all()
+        cluster.nodes[0].resume()
+        assert raised.value.shards in ([0], [1])
+        for _ in range(2):
+            with pytest.raises(embedps.Error, match=r"call table.scan\(\) again.*ShardUnavailable"):
+                scan.read_all()
+
+
+def test_one_that_was_interrupted_never_passes_for_complete(
+    client: embedps.Client, name: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    table = client.table(name, 1)
+    table.load(WEIGHTS[:100, :1])
+    scan = table.scan()
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(pa, "record_batch", lambda *_, **__: signal.raise_signal(signal.SIGINT))
+        next(scan)
+    with pytest.raises(embedps.Error, match="ended by an interrupt"):
+        scan.read_all()

@@ -205,12 +205,13 @@ def test_the_data_stays_when_the_driver_ends(machines: Any, tmp_path: Path, way:
             assert (client.table("t", dim=1, timeout=PATIENCE_S).pull(IDS, timeout=PATIENCE_S) == 1).all()
 
 
-def test_a_driver_that_ends_saves_its_last_pushes_first(machines: Any, tmp_path: Path) -> None:
+@pytest.mark.parametrize("ending", ["", "cluster.stop()"])
+def test_a_driver_that_ends_saves_its_last_pushes_first(machines: Any, tmp_path: Path, ending: str) -> None:
     from embedps.ray import start
 
     with reserve_port(ALL_HOSTS) as reservation:
         port = reservation.getsockname()[1]
-        command = [sys.executable, "-c", HASTY_DRIVER, machines.address, str(tmp_path), str(port)]
+        command = [sys.executable, "-c", HASTY_DRIVER + ending, machines.address, str(tmp_path), str(port)]
         environment = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
         done = subprocess.run(
             command, env=environment, timeout=2 * PATIENCE_S, stderr=subprocess.PIPE, text=True

@@ -220,7 +220,7 @@ def test_a_bad_gradient_on_a_device_is_named(
         pooled.backward(torch.tensor([[1, 1, 1, value]], device=device))
         client.flush()
     client.flush()
-    assert f"{name}b" in str(raised.value) and tables["a"].pull([7]).any() == (value == -1e7)
+    assert f"{name}b" in str(raised.value) and not tables["a"].pull([7]).any()
 
 
 def test_a_buffer_is_reused_only_when_nothing_has_it() -> None:

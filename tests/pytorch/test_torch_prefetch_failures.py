@@ -259,3 +259,11 @@ def test_prefetch_refuses_a_loader_that_begins_to_overwrite_the_ends_of_batches(
     with pytest.raises(ValueError, match="overwritten"):
         for _ in prefetch(batches(), lambda it: {pusher: it if holds_ids else torch.tensor([1])}):
             pass
+
+
+def test_a_prefetch_that_has_raised_does_not_pass_for_a_whole_epoch(pusher: Embedding) -> None:
+    batches = prefetch([IDS, None, IDS], lambda ids: {pusher: ids + 0})
+    with pytest.raises(TypeError):
+        list(batches)
+    with pytest.raises(embedps.Error, match="call prefetch again"):
+        list(batches)

@@ -282,8 +282,14 @@ def test_a_gradient_that_freezes_a_row_is_reported_and_can_be_mended(
 ) -> None:
     table = client.table(name, 1, optimizer=embedps.RowwiseAdagrad(lr=1.0))
     huge, one = np.array([[1], [-1e20]], np.float32), np.ones((1, 1), np.float32)
+    for push in table.push, table.push_available:
+        with pytest.raises(embedps.HugeGradient):
+            push([6, 7], huge)
+    client.flush()
+    assert not table.lookup([6, 7])[1].any(), "a push that raises has sent nothing"
     with pytest.warns(embedps.HugeGradient, match="max_gradient") as caught:
         table.push([6, 7], huge).result()
+    assert caught[0].filename == __file__
     assert vars(caught[0].message) == {"table": name, "ids": [7]}
     frozen = table.pull([7])
     table.push([7], one).result()

@@ -208,8 +208,7 @@ impl<'a> Caller<'a> {
                 let silent = awaited.iter().map(|node| excuse(node, Err(embedps_net::Error::TimedOut)));
                 let heard = excuses.into_iter().filter(|(node, _)| !awaited.contains(node));
                 let whys: Vec<_> = heard.map(|(_, (why, _))| why).chain(silent).collect();
-                let why = format!("shard {shard} does not serve ({})", whys.join("; "));
-                return Err(Error::TimedOut { what: "rows", why });
+                return Err(Error::Unserved { what: "rows", shard, why: whys.join("; ") });
             }
         }
     }

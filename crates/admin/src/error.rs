@@ -37,4 +37,6 @@ pub enum Error {
     Split { shard: ShardId, map: Arc<WorkerMap> },
     #[error("gave up waiting for {what}: {why}")]
     TimedOut { what: &'static str, why: String },
+    #[error("gave up waiting for {what}: shard {shard} does not serve ({why})")]
+    Unserved { what: &'static str, shard: ShardId, why: String },
 }

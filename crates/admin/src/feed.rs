@@ -317,8 +317,7 @@ fn add_claim(claims: &mut Vec<SignedClaim>, new: Option<SignedClaim>) {
 }
 
 fn unserved(shard: ShardId, excuses: impl IntoIterator<Item = String>) -> Error {
-    let why = format!("shard {shard} does not serve ({})", Vec::from_iter(excuses).join("; "));
-    Error::TimedOut { what: "changes", why }
+    Error::Unserved { what: "changes", shard, why: Vec::from_iter(excuses).join("; ") }
 }
 
 /// All are asked at once, so that one that is silent costs no time. If one is, those that do not lead are then asked to

@@ -39,6 +39,7 @@ impl DroppedTables {
     }
 }
 
+#[derive(Clone)]
 struct Unread {
     owner: Owner,
     /// Among the tables.
@@ -83,10 +84,11 @@ impl<'a> Pages<'a> {
         self.unread.iter().map(|it| (it.nth, it.hash)).min().unwrap_or((self.tables.len(), 0))
     }
 
-    /// `None` after the last.
+    /// `None` after the last. A call that fails or is dropped leaves the place as it was.
     pub async fn next(&mut self) -> Result<Option<PageRun>, Error> {
-        while let Some(Unread { owner, nth, hash }) = self.unread.pop() {
+        while let Some(Unread { owner, nth, hash }) = self.unread.last().cloned() {
             if self.is_dropped(&self.tables[nth]) {
+                self.unread.pop();
                 self.unread.extend((nth + 1 < self.tables.len()).then_some(Unread {
                     owner,
                     nth: nth + 1,
@@ -101,10 +103,10 @@ impl<'a> Pages<'a> {
                     if self.dropped.is_some() && (id == first || then.contains(&id)) =>
                 {
                     self.dropped.into_iter().for_each(|it| it.insert(id));
-                    self.unread.push(Unread { owner, nth, hash });
                     continue;
                 }
                 Err(Error::Split { map, .. }) => {
+                    self.unread.pop();
                     self.unread.extend(Owner::of(&map, owner.range).into_iter().map(|owner| Unread {
                         owner,
                         nth,
@@ -121,6 +123,7 @@ impl<'a> Pages<'a> {
                     owner.shard
                 )));
             };
+            self.unread.pop();
             if next < self.tables.len() {
                 self.unread.push(Unread { owner: owner.clone(), nth: next, hash });
             } else {

@@ -109,7 +109,7 @@ impl<'a, I: Io> Recovery<'a, I> {
         run.second_try = Some(timeout);
         if let Err(error) = outcome {
             // A chosen node that has come back without its rows refuses the order.
-            let is_refused = !matches!(error, Error::TimedOut { .. });
+            let is_refused = !matches!(error, Error::TimedOut { .. } | Error::Unserved { .. });
             if !(is_refused && self.try_again(&mut run, &deadline, &mut progress).await?) {
                 return Err(error);
             }

@@ -251,7 +251,8 @@ impl<'a> Worker<'a> {
             values: &oracle_values,
         }]));
         let pushed = if job.soak {
-            runtime.block_on(self.client.push_available(&gradients, job.call_timeout()))
+            embedps_client::PushPlan::new(&self.client.map(), &gradients)
+                .and_then(|plan| runtime.block_on(self.client.push_available(plan, job.call_timeout())))
         } else {
             runtime.block_on(self.client.push_many(&gradients, job.call_timeout())).map(|ack| (ack, vec![]))
         };

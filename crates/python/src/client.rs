@@ -18,6 +18,7 @@ use crate::callers::on_their_behalf;
 use crate::changes::Changes;
 use crate::errors::exception;
 use crate::handles::{Ack, Pull};
+use crate::huge::warn_and_send;
 use crate::losses;
 use crate::matrices::{self, Layout, Pushed, Values, Wanted};
 use crate::process::{Local, block_on, detach, runtime, seconds};
@@ -262,7 +263,7 @@ impl Client {
         let (client, patience) = (self.client.get()?, seconds(timeout).min(crate::loads::MAX_PATIENCE));
         let table = block_on(py, client.present_table(&table.0, patience))?.map_err(exception)?;
         let admin = crate::snapshots::admin(&self.home.config())
-            .map_err(|error| crate::errors::unavailable(format!("{error:#}")))?;
+            .map_err(|error| crate::errors::of_read("the scan cannot begin", &error))?;
         crate::scans::Scan::new(py, (client.clone(), admin), table, patience)
     }
 
@@ -327,6 +328,8 @@ impl Client {
     }
 
     /// Also returns which IDs were sent, if any were left out. A partial push takes no number and no factors.
+    #[pyo3(signature = (batches, rate_factors, partial, batch, timeout, on_huge = None))]
+    #[allow(clippy::too_many_arguments)]
     fn push<'py>(
         &self,
         py: Python<'py>,
@@ -335,6 +338,7 @@ impl Client {
         partial: bool,
         batch: Option<u64>,
         timeout: f64,
+        on_huge: Option<Bound<PyAny>>,
     ) -> PyResult<(Ack, Option<Bound<'py, PyArray1<bool>>>)> {
         let gradients = batches.iter().map(|(table, ids, values)| {
             Ok(Gradients { table: &table.get().0, ids: ids.as_slice()?, values: values.as_slice()? })
@@ -345,16 +349,15 @@ impl Client {
         self.check_pushes(py, partial)?;
         let wait = &self.push_wait;
         let timeout = wait.time(|| self.renew_wires(py, gradients.iter().map(|it| it.table), timeout))?;
-        let pushed = if partial {
-            wait.time(|| block_on(py, client.push_available(&gradients, seconds(timeout))))?
-        } else {
-            let pushing = async {
-                let plan = PushPlan::scheduled(&client.map(), &gradients, &rate_factors)?;
-                client.push_batch(plan, batch, seconds(timeout)).await
-            };
-            wait.time(|| block_on(py, pushing))?.map(|ack| (ack, Vec::new()))
+        let plan = || PushPlan::scheduled(&client.map(), &gradients, &rate_factors);
+        let send = |plan| async {
+            if partial {
+                client.push_available(plan, seconds(timeout)).await
+            } else {
+                Ok((client.push_batch(plan, batch, seconds(timeout)).await?, Vec::new()))
+            }
         };
-        let (ack, skipped) = pushed.map_err(exception)?;
+        let (ack, skipped) = wait.time(|| warn_and_send(py, plan, on_huge.as_ref(), send))?;
         let is_sent =
             |id: &u64| skipped.binary_search_by_key(&ack.routing().shard_of(*id), |it| it.shard).is_err();
         let sent = || py.detach(|| gradients.iter().flat_map(|it| it.ids).map(is_sent).collect());
@@ -418,7 +421,15 @@ impl Client {
     }
 
     /// Pushes a gradient for each row of each layout. The arrays must never be written to again.
-    fn push_from(&self, py: Python, pushed: Vec<Pushed>, batch: Option<u64>, timeout: f64) -> PyResult<Ack> {
+    #[pyo3(signature = (pushed, batch, timeout, on_huge = None))]
+    fn push_from(
+        &self,
+        py: Python,
+        pushed: Vec<Pushed>,
+        batch: Option<u64>,
+        timeout: f64,
+        on_huge: Option<Bound<PyAny>>,
+    ) -> PyResult<Ack> {
         matrices::give_back(py);
         let client = on_their_behalf(py, self.client.get()?)?;
         losses::warn(py, &client.losses())?;
@@ -437,9 +448,9 @@ impl Client {
                 })
             });
         let gradients = gradients.collect::<PyResult<Vec<_>>>()?;
-        let ack =
-            self.push_wait.time(|| block_on(py, client.push_from(&gradients, batch, seconds(timeout))))?;
-        Ok(Ack::new(ack.map_err(exception)?, self.push_wait.clone(), client.losses()))
+        let send = |plan| client.push_batch(plan, batch, seconds(timeout));
+        let pushing = || warn_and_send(py, || client.plan_from(&gradients), on_huge.as_ref(), send);
+        Ok(Ack::new(self.push_wait.time(pushing)?, self.push_wait.clone(), client.losses()))
     }
 
     /// Raises for the calling thread's pushes that have failed unseen. Work in the background would be lost to that.

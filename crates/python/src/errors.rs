@@ -58,8 +58,14 @@ pub(crate) fn snapshot(message: String) -> PyErr {
     python::SnapshotError::new_err(message)
 }
 
-pub(crate) fn unavailable(message: String) -> PyErr {
-    python::ShardUnavailable::new_err((message, Vec::<u32>::new()))
+/// For a read that has gone past the client's core, to the shards. `what` says what has failed.
+pub(crate) fn of_read(what: &str, error: &anyhow::Error) -> PyErr {
+    let shards = match (error.downcast_ref::<Error>(), error.downcast_ref()) {
+        (Some(error), _) => return exception(error.clone()),
+        (_, Some(embedps_admin::Error::Unserved { shard, .. })) => vec![shard.0],
+        _ => return python::Error::new_err(format!("{what}: {error:#}")),
+    };
+    python::ShardUnavailable::new_err((format!("{what}: {error:#}"), shards))
 }
 
 pub(crate) fn inherited() -> PyErr {

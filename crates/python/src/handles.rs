@@ -71,10 +71,6 @@ impl Ack {
 
 #[pymethods]
 impl Ack {
-    fn largest_gradient(&self) -> PyResult<f32> {
-        Ok(self.ack.get()?.largest_gradient())
-    }
-
     /// Says whether it has ended.
     fn wait(&self, py: Python, timeout: f64) -> PyResult<bool> {
         self.waited.time(|| ends_within(py, timeout, self.ack.get()?.wait()))

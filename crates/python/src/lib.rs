@@ -12,6 +12,7 @@ mod command;
 mod errors;
 mod exit_code;
 mod handles;
+mod huge;
 mod ids;
 mod loads;
 mod losses;
@@ -61,6 +62,9 @@ mod _native {
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+    #[pymodule_export]
+    const HUGE_GRADIENT: f32 = crate::huge::HUGE_GRADIENT;
 
     #[pymodule_init]
     fn init(_module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {

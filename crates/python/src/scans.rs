@@ -12,7 +12,7 @@ use pyo3::prelude::*;
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinHandle;
 
-use crate::errors::{exception, unavailable};
+use crate::errors::{exception, of_read};
 use crate::process::{Local, block_on, runtime};
 
 type Batch<'py> = (Bound<'py, PyArray1<u64>>, Bound<'py, PyArray1<f32>>);
@@ -22,7 +22,7 @@ pub(crate) struct Scan(Local<Mutex<Reading>>);
 
 struct Reading {
     batches: mpsc::Receiver<Scanned>,
-    /// Until its outcome has been taken.
+    /// Until its outcome has been taken. `embedps._readings` sees to it that a failure is final.
     task: Option<JoinHandle<PyResult<()>>>,
 }
 
@@ -40,7 +40,7 @@ impl Scan {
                 Some(AdminError::Refused(Refusal::TableDropped(_))) => {
                     exception(Error::TableDropped(table.name.clone()))
                 }
-                _ => unavailable(format!("the scan of table {:?} has failed: {error:#}", table.name)),
+                _ => of_read(&format!("the scan of table {:?} has failed", table.name), &error),
             })
         });
         Ok(Self(Local::new(Mutex::new(Reading { batches, task: Some(task) }))))
@@ -55,7 +55,7 @@ impl Reading {
         let Some(task) = &mut self.task else { return Ok(None) };
         let outcome = task.await;
         self.task = None;
-        outcome.map_err(|error| unavailable(format!("the scan has failed: {error}")))?.map(|()| None)
+        outcome.map_err(|error| of_read("the scan has failed", &error.into()))?.map(|()| None)
     }
 }
 

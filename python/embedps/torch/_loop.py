@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 from torch import nn
 
 from embedps._connection import Connection
+from embedps._readings import stay_failed
 from embedps.torch._buffers import Buffers
 from embedps.torch._gradient import Gradient
 from embedps.torch._link import Link
@@ -47,9 +48,13 @@ def prefetch(
         >>> for batch in embedps.torch.prefetch(loader, lambda batch: {users: batch}):
         ...     users(batch).sum().backward()
     """
-    with closing(with_pulls(batches, ids, depth)) as turns:
-        for batch, _ in turns:
-            yield batch
+
+    def read() -> Generator[Batch, None, None]:
+        with closing(with_pulls(batches, ids, depth)) as turns:
+            for batch, _ in turns:
+                yield batch
+
+    return stay_failed(read(), "this prefetch has dropped the batches that it had read; call prefetch again")
 
 
 def with_pulls(

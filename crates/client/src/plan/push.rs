@@ -53,6 +53,11 @@ pub(super) trait Source: Sync {
 }
 
 impl PushPlan {
+    /// The largest magnitude among the gradients as they were given. A huge one can freeze a row.
+    pub fn largest_gradient(&self) -> f32 {
+        self.largest
+    }
+
     pub(super) fn empty(routing: &Routing) -> Self {
         let (tables, trained, parts) = Default::default();
         Self { routing: routing.clone(), tables, trained, parts, largest: 0.0, number: None, writer: None }

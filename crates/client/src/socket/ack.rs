@@ -20,33 +20,19 @@ struct Progress {
     saved: Mutex<Vec<(HashRange, Instant)>>,
     end: OnceLock<(PushReport, Instant)>,
     ended: Notify,
-    largest_gradient: f32,
     seen: Seen,
 }
 
 impl Ack {
     pub(super) fn new(driver: &Arc<Driver>, plan: &PushPlan) -> Self {
         let (saved, end, ended, seen) = Default::default();
-        let (routing, largest_gradient) = (plan.routing.clone(), plan.largest);
-        Self(Arc::new(Progress {
-            driver: Arc::downgrade(driver),
-            routing,
-            saved,
-            end,
-            ended,
-            largest_gradient,
-            seen,
-        }))
+        let routing = plan.routing.clone();
+        Self(Arc::new(Progress { driver: Arc::downgrade(driver), routing, saved, end, ended, seen }))
     }
 
     /// As it was when the push was taken. The shards that were left out are named by this.
     pub fn routing(&self) -> &Routing {
         &self.0.routing
-    }
-
-    /// The largest magnitude among the gradients as they were given. A huge one can freeze a row.
-    pub fn largest_gradient(&self) -> f32 {
-        self.0.largest_gradient
     }
 
     /// Waits until every shard has given its last word, or the client is closed.

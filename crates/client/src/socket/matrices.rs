@@ -13,7 +13,7 @@ use embedps_protocol::ShardId;
 use embedps_table::Table;
 use embedps_table::batch::ABSENT;
 
-use super::{Ack, Client};
+use super::Client;
 use crate::plan::row_bytes;
 use crate::{Error, GradientMatrix, Layout, PullPlan, PushPlan, Skip};
 
@@ -155,15 +155,10 @@ impl Client {
         Ok(())
     }
 
-    /// As [`Client::push_batch`], from matrices that it may hold on to until every shard has answered.
-    pub async fn push_from(
-        &self,
-        matrices: &[GradientMatrix<'_>],
-        number: Option<u64>,
-        timeout: Duration,
-    ) -> Result<Ack, Error> {
+    /// For [`Client::push_batch`], from matrices that it may hold on to until every shard has answered.
+    pub fn plan_from(&self, matrices: &[GradientMatrix<'_>]) -> Result<PushPlan, Error> {
         let borrow = self.stats().unacknowledged_pushes < MAX_BORROWING_PUSHES;
-        self.push_batch(PushPlan::of_matrices(&self.map(), matrices, borrow)?, number, timeout).await
+        PushPlan::of_matrices(&self.map(), matrices, borrow)
     }
 }
 

@@ -336,10 +336,10 @@ impl Client {
     /// As [`Client::push_many`], but leaves out and names the shards that are unavailable or stay full.
     pub async fn push_available(
         &self,
-        gradients: &[Gradients<'_>],
+        plan: PushPlan,
         timeout: Duration,
     ) -> Result<(Ack, Vec<Outage>), Error> {
-        self.push(PushPlan::new(&self.map(), gradients)?, Skip::Unavailable, Skip::Full, timeout).await
+        self.push(plan, Skip::Unavailable, Skip::Full, timeout).await
     }
 
     /// Waits for every push so far, and reports those that have failed.

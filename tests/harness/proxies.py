@@ -33,16 +33,18 @@ class Proxies:
 
     def __init__(self) -> None:
         self.closing = contextlib.ExitStack()
-        self.clusters: dict[tuple[str, int], Cluster] = {}
+        self.nodes: dict[tuple[str, int], Node] = {}
         # Each way.
         self.delay_s = 0.0
+        # New connections of clients to these nodes are closed.
+        self.closed_to_clients: list[Node] = []
         # Sees what a client sends, before the node does. What it returns is called ahead of the answer.
         self.on_request: Callable[[bytes], Callable[[], None] | None] = lambda _: None
 
     def attach(self, node: Node) -> None:
         behind = self.closing.enter_context(reserve_port()).getsockname()
         node.listen = f"127.0.0.1:{behind[1]}"
-        self.clusters[behind] = node.cluster
+        self.nodes[behind] = node
         node.reservation.listen()
         self.closing.callback(node.reservation.shutdown, socket.SHUT_RDWR)
         threading.Thread(target=self._accept, args=(node.reservation, behind), daemon=True).start()
@@ -58,10 +60,12 @@ class Proxies:
                 end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             hello = hear_hello(caller)
             is_client, hooks = hello[OPENING_BYTES] in CLIENTS, list[Any]()
+            if is_client and self.nodes[behind] in self.closed_to_clients:
+                return
             if is_client:
                 # The round trips of TCP, the greetings and the proofs. The node's name makes the last way.
                 elapse(5 * self.delay_s, "the link's delay")
-                if not call(node, hello, secret := secret_behind(hello, self.clusters[behind].secret)):
+                if not call(node, hello, secret := secret_behind(hello, self.nodes[behind].cluster.secret)):
                     return
                 answer(caller, hello, secret)
             else:

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use embedps_net::strangers::complain;
 use embedps_net::{Error, Reader, Writer, keep_alive, keep_pulsing, now};
-use embedps_protocol::{Access, Decline, Op, Request, Response, Role, ShardId, Time, codec};
+use embedps_protocol::{Access, Decline, Op, Request, Response, Role, ShardId, codec};
 use embedps_replica::ConnectionId;
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -23,11 +23,9 @@ use crate::intake::{LARGE_BYTES, Permit, price, price_beside_line};
 use crate::outlets::Outlet;
 use crate::quota::{ClientSlot, RawRequest, Read};
 use crate::rows::Shards;
+use crate::slow_pushes::Upload;
 use crate::unread::ReceiveShare;
 use crate::watch::Caller;
-
-/// How often the driver hears that large requests are arriving.
-const ARRIVAL_PERIOD: Duration = Duration::from_secs(2);
 
 /// Tells the driver when a connection has ended, even if its task was cancelled.
 struct ClientConnection<'a> {
@@ -81,14 +79,20 @@ impl ClientConnection<'_> {
         reader: &mut Reader,
         mut share: Option<ReceiveShare<'_>>,
     ) -> Result<(), Error> {
-        let (mut pace, mut report_at) = (Allowance::pace(), now());
+        let (mut pace, mut upload) = (Allowance::pace(), Upload::new(self.inbox, self.id, reader.arrivals()));
         loop {
-            self.outlet.outbox.drained_until(|| self.outlet.may_ask()).await;
+            // Meanwhile a trainer's pushes may lie in the socket.
+            let drained = self.outlet.outbox.drained_until(|| self.outlet.may_ask());
+            if self.slot.role > Role::Read {
+                upload.during(drained).await
+            } else {
+                drained.await
+            }
             let length = reader.announced_bytes().await?;
             self.slot.check_length(length)?;
             let reading = async {
                 if self.slot.role > Role::Read {
-                    return self.read_from_trainer(reader, &mut report_at).await;
+                    return self.read_from_trainer(reader, &mut upload).await;
                 }
                 if let Some(time) = self.read_from_reader(reader).await? {
                     let now = now();
@@ -134,8 +138,8 @@ impl ClientConnection<'_> {
         permit
     }
 
-    async fn read_from_trainer(&self, reader: &mut Reader, report_at: &mut Time) -> Result<(), Error> {
-        reader.peek().await?;
+    async fn read_from_trainer(&self, reader: &mut Reader, upload: &mut Upload<'_>) -> Result<(), Error> {
+        upload.during(reader.peek()).await?;
         let (mut count, mut sum) = (0, 0);
         for price in reader.buffered_messages().map(|message| self.price(message.len(), message)) {
             if count > 0 && sum + price >= LARGE_BYTES {
@@ -144,21 +148,17 @@ impl ClientConnection<'_> {
             (count, sum) = (count + 1, sum + price);
         }
         if count > 0 {
-            let permit = self.inbox.intake.permit(self.slot.role, sum).await;
+            let permit = upload.during(self.inbox.intake.permit(self.slot.role, sum)).await;
             let mut requests = Vec::with_capacity(count);
             for message in std::iter::from_fn(|| reader.read_buffered()).take(count) {
                 requests.push(codec::decode(message)?);
             }
+            requests.iter().for_each(|request: &Request| upload.arrived(&request.op));
             self.hand_on(requests, permit);
-            return Ok(());
-        }
-        let read = tokio::select! {
-            biased;
-            read = self.read_in_turns(reader) => read?,
-            never = self.report_upload_progress(report_at) => match never {},
-        };
-        if let Some((arrival, permit)) = read {
-            self.hand_on(vec![arrival.decode()?], permit);
+        } else if let Some((arrival, permit)) = upload.during(self.read_in_turns(reader)).await? {
+            let request = arrival.decode()?;
+            upload.arrived(&request.op);
+            self.hand_on(vec![request], permit);
         }
         Ok(())
     }
@@ -166,17 +166,6 @@ impl ClientConnection<'_> {
     fn price(&self, length: usize, start: &[u8]) -> usize {
         let has_line = self.slot.role > Role::Read && PullAdmission::has_line(&self.outlet);
         if has_line { price_beside_line(length, start) } else { price(length, start) }
-    }
-
-    async fn report_upload_progress(&self, report_at: &mut Time) -> std::convert::Infallible {
-        loop {
-            let now = now();
-            if now >= *report_at {
-                self.inbox.arriving(self.id);
-                *report_at = now + ARRIVAL_PERIOD;
-            }
-            tokio::time::sleep(*report_at - now).await;
-        }
     }
 
     /// Reads one request of a read token. If that kind of request is [rate-limited](crate::allowance), returns the time to charge

@@ -223,7 +223,8 @@ impl Driver {
         match input {
             FromClient::Opened(id, responses) => self.clients.open(id, responses),
             FromClient::Requests(id, requests) => self.handle_requests(id, requests),
-            FromClient::Arriving(id) => self.node.note_arrival(embedps_net::now(), id),
+            FromClient::Upload(id, Some(since)) => self.node.begin_upload((id, self.clients.team(id)), since),
+            FromClient::Upload(id, None) => self.node.end_upload(embedps_net::now(), id),
             FromClient::Closed(id) => {
                 self.node.note_closed(embedps_net::now(), id);
                 self.clients.close(id);

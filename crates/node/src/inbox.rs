@@ -39,7 +39,8 @@ pub(crate) enum Urgent {
 pub(crate) enum FromClient {
     Opened(ConnectionId, Outlet),
     Requests(ConnectionId, Requests),
-    Arriving(ConnectionId),
+    /// Since when an [upload](crate::slow_pushes) has lasted, or `None` at its end.
+    Upload(ConnectionId, Option<Time>),
     Closed(ConnectionId),
 }
 
@@ -136,8 +137,8 @@ impl Inbox {
         let _ = self.urgent.send(input);
     }
 
-    pub(crate) fn arriving(&self, id: ConnectionId) {
-        let _ = self.clients.send(FromClient::Arriving(id));
+    pub(crate) fn upload(&self, id: ConnectionId, since: Option<Time>) {
+        let _ = self.clients.send(FromClient::Upload(id, since));
     }
 
     pub(crate) fn rows(&self, shard: ShardId, ticket: Ticket, result: RowResult) {

@@ -39,6 +39,7 @@ mod pool;
 mod quota;
 mod rows;
 mod seeds;
+mod slow_pushes;
 mod sockets;
 mod stripes;
 mod unread;

@@ -47,6 +47,7 @@ pub use link::{CpuLoad, CpuTimes};
 pub use machine::lineage_in;
 pub use node::Node;
 pub use push::screening::Screened;
+pub use push::{MIN_UPLOAD_BYTES_PER_S, RETRY_PATIENCE};
 pub use read::{
     LineLimits, MeasuredPull, Notice, PermittedPull, Prospects, PullLine, Puller, QueueOutcome, ReadPermit,
     TURN_COST_BYTES, Undelivered,

@@ -121,6 +121,8 @@ pub enum Note {
     Pong,
     /// From the catalog's leader, from level 2 on: how many other nodes keep rows on this one's file system.
     DiskSharers(u32),
+    /// From level 4 on: for how long each team's oldest push has been arriving at the sender. It replaces the last such note.
+    Uploads(Vec<(crate::Team, Duration)>),
 }
 
 impl Note {

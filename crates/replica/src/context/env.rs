@@ -47,7 +47,7 @@ pub(crate) struct Env {
     pub(crate) clients: u32,
     /// The node grants no more [offers](crate::node) until what it has granted reaches its logs.
     pub(crate) is_grant_window_full: bool,
-    pub(crate) arrivals: crate::push::Arrivals,
+    pub(crate) uploads: crate::push::Uploads,
 }
 
 impl Env {
@@ -76,7 +76,7 @@ impl Env {
             replicas: 0,
             clients: 0,
             is_grant_window_full: false,
-            arrivals: Default::default(),
+            uploads: crate::push::Uploads::new(),
         }
     }
 

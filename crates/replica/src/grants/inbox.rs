@@ -240,7 +240,16 @@ impl<A: Copy, R> Inbox<A, R> {
             return Vec::new();
         }
         let trust = |answers: u32| bounds.grant_lifetime * (1 << answers.min(MAX_TRUST_DOUBLINGS));
-        let old = self.offers.iter_mut().filter(|it| !it.is_doubted && now - it.since >= trust(it.answers));
+        self.doubt_offers_if(now, |it| now - it.since >= trust(it.answers))
+    }
+
+    /// Returns the askers of all offers, who must offer again.
+    pub(crate) fn doubt_offers(&mut self, now: Time) -> Vec<A> {
+        self.doubt_offers_if(now, |_| true)
+    }
+
+    fn doubt_offers_if(&mut self, now: Time, is_old: impl Fn(&WaitingOffer<A>) -> bool) -> Vec<A> {
+        let old = self.offers.iter_mut().filter(|it| !it.is_doubted && is_old(it));
         old.map(|waiting| {
             (waiting.since, waiting.is_doubted) = (now, true);
             waiting.offer.asker

@@ -51,7 +51,6 @@ use crate::erasure::Proof;
 use crate::leader::Leader;
 use crate::link::Streak;
 use crate::machine::{Applied, Event, Host, Machine};
-use crate::push::Granted;
 use crate::read::Reads;
 use crate::stage::{EndReason, Stage};
 use crate::storage::Storage;
@@ -71,8 +70,6 @@ pub(crate) struct Replica {
 
     reads: Reads,
     leader: Option<Leader>,
-    /// In its last term as the leader.
-    granted: Granted,
     /// Pushed to it as the leader, since the last announcement.
     pushed_rows: u64,
     streak: Streak,
@@ -134,7 +131,6 @@ impl Replica {
             source: Source::default(),
             setbacks: Setbacks::default(),
             leader: None,
-            granted: Granted::default(),
             takeover: None,
             filling: None,
             parting: Parting::default(),

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use embedps_protocol::{
-    Command, HashRange, HistoryId, Holder, Loss, Membership, ReplicaId, Response, ShardId, Tenancy,
+    Answer, Command, HashRange, HistoryId, Holder, Loss, Membership, ReplicaId, Response, ShardId, Tenancy,
 };
 use embedps_table::Delivery;
 
@@ -64,7 +64,15 @@ impl Replica {
             let what = if old.is_some() { "has handed a part of its IDs to a new one" } else { "is open" };
             tracing::info!(shard = %self.shard, "the shard {what}");
         }
-        self.leader.iter_mut().filter(|_| old.is_none()).for_each(|leader| leader.begin_aging(cx.now));
+        match &mut self.leader {
+            Some(leader) if old.is_none() => leader.begin_aging(cx.now),
+            Some(leader) => {
+                for asker in leader.recall_offers(cx.now) {
+                    self.respond(cx, asker, Ok(Answer::OfferAgain));
+                }
+            }
+            None => {}
+        }
         self.reads.begin_grace(old, self.machine.state().tables.version);
         self.restart_transfers(cx);
     }

@@ -43,6 +43,10 @@ impl Leader {
         if let (None, Some(opening)) = (proposal.tag(), proposal.attempt()) {
             self.note_waiting(view, asker, opening);
         }
+        // It may be the push of an upload, whose hold can end while it waits in line.
+        if let Some(tag) = proposal.tag().filter(|_| view.env.uploads.holds().contains_key(&asker.team)) {
+            self.note_waiting(view, asker, tag.into());
+        }
         proposal.tag().into_iter().for_each(|tag| self.aging.arrived(tag));
         let request = (proposal.pusher(), proposal.cost_bytes(), (asker, proposal, view.env.now));
         if fits_in_log && self.inbox.take_in(view.env.now, request, inbox_bounds(view.env), reserve) {
@@ -69,7 +73,9 @@ impl Leader {
 
     /// Call it for every push that is declined, so that its rows do not expire while it waits.
     pub(crate) fn note_waiting(&mut self, view: &View, asker: Asker, attempt: Attempt) {
-        self.aging.turned_away(view.env.now, asker.team, attempt, view.machine.state().sessions.len());
+        let (now, sessions) = (view.env.now, view.machine.state().sessions.len());
+        let since = view.env.uploads.holds().get(&asker.team).map_or(now, |since| now.min(*since));
+        self.aging.await_push(since..now, asker.team, attempt, sessions);
     }
 
     /// Holds up expiry for an offer whose session seems open. Any other offer holds it up only if it is declined:
@@ -88,6 +94,14 @@ impl Leader {
         if !askers.is_empty() {
             self.inbox.doubted().for_each(|session| self.aging.answered(env.now, session));
         }
+        askers
+    }
+
+    /// All clients with an offer in line, who must make it again because the shard has ceded a part of its range. They then
+    /// learn of the child at once, and not at their turn, by which time the child may have stopped waiting for them.
+    pub(crate) fn recall_offers(&mut self, now: Time) -> Vec<Asker> {
+        let askers = self.inbox.doubt_offers(now);
+        self.inbox.doubted().for_each(|session| self.aging.answered(now, session));
         askers
     }
 
@@ -329,7 +343,7 @@ impl Leader {
                 self.inbox.is_waiting(session)
                     || self.next.as_ref().is_some_and(|it| it.proposal.pusher() == Some(session))
             },
-            arrivals: &view.env.arrivals,
+            uploads: &view.env.uploads,
             // A child has its parent's, whose indexes are of another log.
             has_older_session: &|| is_child || state.sessions.has_one_opened_before(self.first_index),
             tables_of: &|team| expiring_tables(view, self.tables.at_end(state), team),

@@ -122,10 +122,6 @@ impl Leader {
         &self.tables
     }
 
-    pub(crate) fn aging_mut(&mut self) -> &mut Aging {
-        &mut self.aging
-    }
-
     pub(crate) fn steering(&self) -> &Steering {
         &self.steering
     }

@@ -440,6 +440,7 @@ fn waits_for_turn(note: &Note) -> bool {
         | Note::Relief(_)
         | Note::Crowded(_)
         | Note::DiskSharers(_)
+        | Note::Uploads(_)
         | Note::Report { .. }
         | Note::Recorded { .. } => true,
         _ => false,

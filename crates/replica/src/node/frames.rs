@@ -73,6 +73,7 @@ impl Node {
             Note::Silences(silences) => self.discovery.silences = silences,
             Note::Relief(relief) => self.discovery.set_relief(relief),
             Note::DiskSharers(others) => self.disk_capacity.share_with(others),
+            Note::Uploads(waits) => self.cx.env.uploads.hear(self.cx.env.now, sender.node, waits),
             Note::Crowded(key) => self.cx.memory.unfit_restore = Some(key),
             Note::Welcome { leads } => {
                 let is_by_tree = sender.via.is_some() && self.gathering.hear_answer();

@@ -28,6 +28,7 @@ mod stopping;
 mod strangers;
 mod tree;
 mod upkeep;
+mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -93,6 +94,7 @@ pub struct Node {
     leader_watchers: LeaderWatchers,
     gathering: TreeUplink,
     offers: Offers,
+    upload_audience: uploads::UploadAudience,
     hold_ups: HoldUps,
     maps: Maps,
     reports: Reports,
@@ -158,6 +160,7 @@ impl Node {
             leader_watchers: LeaderWatchers::default(),
             gathering: TreeUplink::default(),
             offers: Offers::default(),
+            upload_audience: Default::default(),
             hold_ups: HoldUps::default(),
             maps: Maps::default(),
             reports: Reports::default(),

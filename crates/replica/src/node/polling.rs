@@ -138,6 +138,7 @@ impl Node {
         self.cx.links.tick(self.cx.ticks);
         self.end_arrival(false);
         self.tick_map();
+        self.tell_of_uploads();
         if self.replicas.contains_key(&ShardId::CATALOG) {
             self.cx.census.count(&self.cx.env);
         }

@@ -39,16 +39,11 @@ impl Node {
         self.handle_routed_request(now, (from, Team::UNCONFINED), Route::Reader, request, None);
     }
 
-    /// A large request is arriving on the connection. Say so every few seconds, so that the rows of granted pushes do not expire.
-    pub fn note_arrival(&mut self, now: Time, on: ConnectionId) {
-        self.cx.env.arrivals.insert(on, now);
-    }
-
-    /// A client's connection has ended. Its arrivals are forgotten only later, since its client has a while to come back.
+    /// A client's connection has ended.
     pub fn note_closed(&mut self, now: Time, connection: ConnectionId) {
         self.leader_watchers.forget(connection);
         self.offers.forget(connection);
-        self.cx.env.arrivals.retain(|_, at| now < *at + crate::push::RETRY_PATIENCE);
+        self.end_upload(now, connection);
     }
 
     /// The driver has answered these under the shard's [`Output::Permit`]. Tell the node once a tick, and before a report.

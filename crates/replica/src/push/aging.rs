@@ -5,18 +5,20 @@
 //! pauses, elections and wall clocks do: a row may expire late, but never early.
 //!
 //! A push that waits may name any row. So **a sweep deletes only rows that had expired before the oldest waiting push came**, be that
-//! in line or [awaited](super::awaited). That wait is the sweep's *lag*. A new leader cannot know how long the last one's clients have waited, so
+//! in line, [awaited](super::awaited) or [still arriving](super::uploads). That wait is the sweep's *lag*. A new leader cannot know how long the last one's clients have waited, so
 //! its lag is endless until they have had their turn, or time to come back. While pushes wait and none gets through, the age stands still too.
 //!
 //! A team's push can name only that team's rows. So while it is awaited, only those tables lag, and the age goes on.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use embedps_protocol::{Command, PushTag, SessionId, Team, Time};
 use embedps_table::{Sweep, TableId};
 
-use super::awaited::{Arrivals, Attempt, Awaited, Grant, RETRY_PATIENCE};
+use super::awaited::{Attempt, Awaited, Grant, RETRY_PATIENCE};
+use super::uploads::{Uploads, merge};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The rows that one entry should look at, which takes about a millisecond.
@@ -36,7 +38,7 @@ pub(crate) struct AgingFacts<'a> {
     /// Since when the oldest request has waited for the log.
     pub(crate) in_line: Option<Time>,
     pub(crate) is_in_line: &'a dyn Fn(SessionId) -> bool,
-    pub(crate) arrivals: &'a Arrivals,
+    pub(crate) uploads: &'a Uploads,
     /// Whether some session is older than the election. One push of its client does not show that it has sent all again.
     pub(crate) has_older_session: &'a dyn Fn() -> bool,
     /// Those whose rows expire, and that the team may push to.
@@ -44,11 +46,6 @@ pub(crate) struct AgingFacts<'a> {
     /// How many a second must look at, unless no table's rows expire.
     pub(crate) rows: &'a dyn Fn() -> Option<u64>,
 }
-
-/// The granted pushes that had not arrived when a term ended. If the replica leads again, their clients cannot tell it of them,
-/// because their words wait behind those pushes.
-#[derive(Default)]
-pub(crate) struct Granted(BTreeMap<Team, Awaited>);
 
 /// Decides when the shard's age may be raised. It lives as long as one term of leadership.
 pub(crate) struct Aging {
@@ -98,19 +95,9 @@ impl Aging {
         self.has_opened && passes_s.any(|pass_s| now < self.all_back + SECOND * (pass_s + pass_s / 8 + 2))
     }
 
-    pub(crate) fn take_granted(&mut self) -> Granted {
-        self.awaited.values_mut().for_each(Awaited::keep_only_granted);
-        Granted(std::mem::take(&mut self.awaited))
-    }
-
-    /// Just after the election.
-    pub(crate) fn inherit(&mut self, granted: Granted) {
-        self.awaited = granted.0;
-    }
-
-    /// A push was declined or only offered, so its client will send it again. The shard has so many `sessions`.
-    pub(crate) fn turned_away(&mut self, now: Time, team: Team, attempt: Attempt, sessions: usize) {
-        self.awaited.entry(team).or_default().add(now, attempt, sessions);
+    /// A push has yet to enter the log. See [`Awaited::add`].
+    pub(crate) fn await_push(&mut self, upload: Range<Time>, team: Team, attempt: Attempt, sessions: usize) {
+        self.awaited.entry(team).or_default().add(upload, attempt, sessions);
     }
 
     /// Since when the client has tried without getting a push into the log.
@@ -169,17 +156,21 @@ impl Aging {
             self.all_back = now;
         }
         let review = |(team, it): (&Team, &mut Awaited)| {
-            Some((*team, it.review(now, shard.arrivals, shard.is_in_line)?))
+            Some((*team, it.review(now, shard.uploads, shard.is_in_line)?))
         };
-        let waits = BTreeMap::from_iter(self.awaited.iter_mut().filter_map(review));
+        let mut waits = BTreeMap::from_iter(self.awaited.iter_mut().filter_map(review));
         self.awaited.retain(|team, _| waits.contains_key(team));
+        let is_confined = |team: &Team| shard.may_lag && *team != Team::UNCONFINED;
+        let inherited = (now < self.all_back).then(Time::default);
+        // An upload may be for another shard, so it is no sign that this one saves nothing.
+        let has_waiting_push = shard.in_line.or(inherited).is_some() || !waits.keys().all(is_confined);
+        merge(&mut waits, shard.uploads.holds().clone());
         self.awaited_since = waits.values().copied().min();
         let (confined, others): (BTreeMap<_, _>, _) =
-            waits.into_iter().partition(|(team, _)| shard.may_lag && *team != Team::UNCONFINED);
-        let inherited = (now < self.all_back).then(Time::default);
+            waits.into_iter().partition(|(team, _)| is_confined(team));
         let since = others.into_values().chain(shard.in_line).chain(inherited).min();
         self.lag_s = since.map_or(0, |since| self.lag_since_s(since));
-        if (since.is_some() && !self.has_taken_push) || (self.lag_s > 0 && !shard.may_lag) {
+        if (has_waiting_push && !self.has_taken_push) || (self.lag_s > 0 && !shard.may_lag) {
             return None;
         }
         self.table_lags_s.clear();
@@ -207,11 +198,12 @@ impl Aging {
 mod tests {
     use super::*;
 
+    const NO_UPLOADS: &Uploads = &Uploads::new();
     const IDLE: AgingFacts = AgingFacts {
         age_s: 0,
         may_lag: true,
         in_line: None,
-        arrivals: &Arrivals::new(),
+        uploads: NO_UPLOADS,
         is_in_line: &|_| false,
         has_older_session: &|| false,
         tables_of: &|_| vec![TableId(1)],
@@ -266,7 +258,7 @@ mod tests {
     #[test]
     fn a_teams_push_holds_back_only_the_sweeps_of_its_tables() {
         let (aging, team) = (&mut settled(), Team::of("ads."));
-        aging.turned_away(at(1900), team, push(2).into(), 0);
+        aging.await_push(at(1900)..at(1900), team, push(2).into(), 0);
         assert_eq!(
             lag_s(aging, 2000, &AgingFacts { may_lag: false, ..IDLE }),
             None,
@@ -307,7 +299,7 @@ mod tests {
     #[test]
     fn a_push_that_is_turned_away_holds_back_sweeps_whether_or_not_others_get_through() {
         let aging = &mut settled();
-        aging.turned_away(at(1900), Team::UNCONFINED, push(2).into(), 0);
+        aging.await_push(at(1900)..at(1900), Team::UNCONFINED, push(2).into(), 0);
         assert_eq!(lag_beside_pushes_s(aging, 2000, &IDLE), Some(1), "rows go while a push is turned away");
         assert_eq!([13_899, 13_900].map(|ms| lag_s(aging, ms, &IDLE)), [None, Some(0)]);
     }

@@ -4,15 +4,17 @@
 //! overflows here makes a wait seem longer, and never shorter.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use embedps_protocol::{PushTag, SessionId, Time};
 
+use super::uploads::Uploads;
 use crate::ConnectionId;
 use crate::asker::{Asker, Route};
 
 /// A client that was turned away and stays away for this long is gone. Its longest pause is 8 s.
-pub(crate) const RETRY_PATIENCE: Duration = Duration::from_secs(12);
+pub const RETRY_PATIENCE: Duration = Duration::from_secs(12);
 /// A client that had to wait has as long again, up to this, to tell of the pushes that it has queued meanwhile.
 const MAX_FOLLOW_UP: Duration = Duration::from_secs(4);
 /// Those count as having reached the shard so long after its last word, if its next comes later.
@@ -20,8 +22,8 @@ const TRAVEL_TIME: Duration = Duration::from_secs(2);
 /// Places for clients without a session.
 const SPARE_PLACES: usize = 64;
 
-/// A granted push is awaited while its connection brings rows, but no longer than it would take at this rate.
-const MIN_BYTES_PER_S: usize = 4 << 10;
+/// A slower link counts as cut. A granted push is awaited while its connection brings rows, but no longer than it would take at this rate.
+pub const MIN_UPLOAD_BYTES_PER_S: usize = 4 << 10;
 /// The leader does not see the connection of one that is relayed, so that is awaited for as long as it would take at this rate.
 const MIN_RELAYED_BYTES_PER_S: usize = 128 << 10;
 
@@ -35,18 +37,14 @@ pub(crate) struct Grant {
 impl Grant {
     pub(crate) fn new(now: Time, asker: Asker, bytes: usize) -> Self {
         let connection = (!matches!(asker.route, Route::Relay { .. })).then_some(asker.connection);
-        let travel_s = bytes / connection.map_or(MIN_RELAYED_BYTES_PER_S, |_| MIN_BYTES_PER_S);
+        let travel_s = bytes / connection.map_or(MIN_RELAYED_BYTES_PER_S, |_| MIN_UPLOAD_BYTES_PER_S);
         Self { connection, until: now + RETRY_PATIENCE + Duration::from_secs(travel_s as u64) }
     }
 
-    fn is_on_its_way(&self, now: Time, arrivals: &Arrivals) -> bool {
-        let is_busy = |id| arrivals.get(&id).is_some_and(|at| now < *at + RETRY_PATIENCE);
-        now < self.until && self.connection.is_none_or(is_busy)
+    fn is_on_its_way(&self, now: Time, uploads: &Uploads) -> bool {
+        now < self.until && self.connection.is_none_or(|id| uploads.is_on(id))
     }
 }
-
-/// When each connection was last seen to bring a large request.
-pub(crate) type Arrivals = BTreeMap<ConnectionId, Time>;
 
 /// A client's push, or the opening of the session for its first. That session has no index yet.
 #[derive(Clone, Copy)]
@@ -85,14 +83,21 @@ pub(super) struct Awaited {
     /// By their sessions' keys.
     clients: BTreeMap<u64, Client>,
     /// From the first decline of those that have found no place, until they are given up.
-    others: Option<std::ops::Range<Time>>,
+    others: Option<Range<Time>>,
 }
 
 impl Awaited {
-    /// There are places for so many `sessions`.
-    pub(super) fn add(&mut self, now: Time, Attempt { session, sequence }: Attempt, sessions: usize) {
+    /// The push may have been on its way during the `upload`, which ends now. There are places for so many `sessions`.
+    pub(super) fn add(
+        &mut self,
+        upload: Range<Time>,
+        Attempt { session, sequence }: Attempt,
+        sessions: usize,
+    ) {
+        let now = upload.end;
         if self.clients.len() >= sessions + SPARE_PLACES && !self.clients.contains_key(&session.key) {
-            self.others.get_or_insert(now..now).end = now + RETRY_PATIENCE;
+            let since = self.others.as_ref().map_or(upload.start, |it| it.start.min(upload.start));
+            self.others = Some(since..now + RETRY_PATIENCE);
             return;
         }
         let new = Client {
@@ -108,9 +113,9 @@ impl Awaited {
         if client.oldest.is_none_or(|run| run.last < sequence) {
             // It may have been queued right after the client's last word.
             let since = if now < client.until || client.oldest.is_some() {
-                client.untold_since.min(now)
+                client.untold_since.min(upload.start)
             } else {
-                now
+                upload.start
             };
             let run = if client.oldest.is_none() { &mut client.oldest } else { &mut client.later };
             let run = run.get_or_insert(Run { last: sequence, since });
@@ -135,13 +140,6 @@ impl Awaited {
             let until = client.grant.map_or(grant.until, |earlier| earlier.until.max(grant.until));
             client.grant = Some(Grant { until, ..grant });
         }
-    }
-
-    /// For the same replica's next term, whose line has no places to keep.
-    pub(super) fn keep_only_granted(&mut self) {
-        self.clients.retain(|_, it| it.grant.is_some());
-        self.clients.values_mut().for_each(|it| it.unserved_since = None);
-        self.others = None;
     }
 
     /// A push has arrived, whatever becomes of it. If it is the last that its client has told of, no other is on its way.
@@ -173,12 +171,11 @@ impl Awaited {
     pub(super) fn review(
         &mut self,
         now: Time,
-        arrivals: &Arrivals,
+        uploads: &Uploads,
         is_in_line: impl Fn(SessionId) -> bool,
     ) -> Option<Time> {
-        let is_coming = |it: &Client| {
-            is_in_line(it.session) || it.grant.is_some_and(|it| it.is_on_its_way(now, arrivals))
-        };
+        let is_coming =
+            |it: &Client| is_in_line(it.session) || it.grant.is_some_and(|it| it.is_on_its_way(now, uploads));
         self.clients.retain(|_, it| now < it.until || (it.oldest.is_some() && is_coming(it)));
         self.others.take_if(|others| now >= others.end);
         let times = self.clients.values().map(|it| it.oldest.map_or(it.untold_since, |run| run.since));
@@ -201,34 +198,34 @@ mod tests {
     #[test]
     fn a_push_is_awaited_until_it_is_logged_and_the_wait_of_an_endless_backlog_moves_on() {
         let mut awaited = Awaited::default();
-        (1..4).for_each(|s| awaited.add(at(s), push(1, 10 * s).into(), 0));
+        (1..4).for_each(|s| awaited.add(at(s)..at(s), push(1, 10 * s).into(), 0));
         [push(2, 99), push(1, 9)].into_iter().for_each(|other| awaited.logged(at(4), other));
-        assert_eq!(awaited.review(at(4), &Arrivals::new(), |_| false), Some(at(1)));
+        assert_eq!(awaited.review(at(4), &Uploads::new(), |_| false), Some(at(1)));
         awaited.logged(at(5), push(1, 10));
-        awaited.add(at(6), push(1, 40).into(), 0);
+        awaited.add(at(6)..at(6), push(1, 40).into(), 0);
         awaited.logged(at(7), push(1, 30));
-        assert_eq!(awaited.review(at(7), &Arrivals::new(), |_| false), Some(at(5)));
+        assert_eq!(awaited.review(at(7), &Uploads::new(), |_| false), Some(at(5)));
         awaited.logged(at(10), push(1, 40));
-        assert_eq!([11, 12].map(|s| awaited.review(at(s), &Arrivals::new(), |_| false)), [Some(at(8)), None]);
+        assert_eq!([11, 12].map(|s| awaited.review(at(s), &Uploads::new(), |_| false)), [Some(at(8)), None]);
     }
 
     #[test]
     fn a_client_is_given_up_only_when_it_is_silent_and_not_in_line() {
         let mut awaited = Awaited::default();
-        awaited.add(at(1), push(1, 0).into(), 0);
+        awaited.add(at(1)..at(1), push(1, 0).into(), 0);
         assert!(
-            awaited.review(at(12), &Arrivals::new(), |_| false).is_some()
-                && awaited.review(at(60), &Arrivals::new(), |_| true).is_some()
+            awaited.review(at(12), &Uploads::new(), |_| false).is_some()
+                && awaited.review(at(60), &Uploads::new(), |_| true).is_some()
         );
-        assert_eq!(awaited.review(at(60), &Arrivals::new(), |_| false), None);
+        assert_eq!(awaited.review(at(60), &Uploads::new(), |_| false), None);
     }
 
     #[test]
     fn a_client_is_awaited_though_too_many_others_are() {
         let (mut awaited, others) = (Awaited::default(), 0..SPARE_PLACES as u64);
-        (0..=others.end).for_each(|key| awaited.add(at(1), push(key, 0).into(), 0));
+        (0..=others.end).for_each(|key| awaited.add(at(1)..at(1), push(key, 0).into(), 0));
         assert_eq!(awaited.clients.len(), SPARE_PLACES);
         others.for_each(|key| awaited.logged(at(1), push(key, 0)));
-        assert_eq!([12, 13].map(|s| awaited.review(at(s), &Arrivals::new(), |_| false)), [Some(at(1)), None]);
+        assert_eq!([12, 13].map(|s| awaited.review(at(s), &Uploads::new(), |_| false)), [Some(at(1)), None]);
     }
 }

@@ -12,10 +12,13 @@ pub(crate) mod screening;
 pub(crate) mod sessions;
 pub(crate) mod stairs;
 mod unanswered;
+mod uploads;
 pub(crate) mod writers;
 
-pub(crate) use self::aging::{Aging, AgingFacts, Granted};
-pub(crate) use self::awaited::{Arrivals, Attempt, Grant, RETRY_PATIENCE};
+pub(crate) use self::aging::{Aging, AgingFacts};
+pub(crate) use self::awaited::{Attempt, Grant};
+pub use self::awaited::{MIN_UPLOAD_BYTES_PER_S, RETRY_PATIENCE};
 pub(crate) use self::bundles::Bundles;
 pub(crate) use self::proposal::Proposal;
 pub(crate) use self::unanswered::{Outcome, Pending, Unanswered};
+pub(crate) use self::uploads::Uploads;

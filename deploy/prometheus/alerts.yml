@@ -11,11 +11,30 @@ groups:
           summary: "{{ $value }} shards of {{ $labels.job }} have no working leader, and refuse requests; see `embedps status`"
 
       - alert: EmbedpsShardWithoutMajority
-        expr: embedps_replicas_without_majority > 0
+        expr: |
+          embedps_replicas_without_majority > 0
+            unless on (job) sum by (job) (embedps_shards_led) >= max by (job) (embedps_cluster_shards)
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has replicas that hear too few others, so their shards refuse requests"
+
+      # The same replicas, while every shard goes on without them.
+      - alert: EmbedpsNodeCutOff
+        expr: |
+          embedps_replicas_without_majority > 0
+            and on (job) sum by (job) (embedps_shards_led) >= max by (job) (embedps_cluster_shards)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} hears too few other nodes, and its shards go on without it"
+
+      - alert: EmbedpsTableRefused
+        expr: embedps_replicas_refusing_tables > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shards on {{ $labels.instance }} have lost the rows of a table, and refuse it; see `embedps status`"
 
       - alert: EmbedpsShardHalted
         expr: embedps_replicas{phase="halted"} > 0
@@ -90,6 +109,27 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} is full or does not answer"
+
+      - alert: EmbedpsDiskTooSmall
+        expr: embedps_disk_outgrown == 1 or embedps_copy_lacks_room == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has no room for more rows or replicas; see `embedps status`"
+
+      - alert: EmbedpsDiskUnreadable
+        expr: embedps_disk_unreadable == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} gives errors when a replica is read"
+
+      # Each start resets the waits of the other alerts, so they miss a crash loop.
+      - alert: EmbedpsNodeRestarting
+        expr: resets(embedps_uptime_seconds[30m]) > 3 or changes(up{job=~"embedps.*"}[30m]) > 8
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting; see its log"
 
       - alert: EmbedpsNodeDown
         expr: up{job=~"embedps.*"} == 0 or (up == 0 and on (job, instance) last_over_time(embedps_ready[1d]))

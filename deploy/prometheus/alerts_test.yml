@@ -29,6 +29,36 @@ tests:
         eval_time: 2m
         exp_samples: [{labels: '{alertname="EmbedpsShardHalted", instance="a", severity="critical"}', value: 1}]
 
+  - name: a node that is cut off stops no shard
+    interval: 1m
+    input_series:
+      - {series: 'embedps_replicas_without_majority{job="embedps", instance="a"}', values: 5x5}
+      - {series: 'embedps_cluster_shards{job="embedps", instance="a"}', values: 5x5}
+      - {series: 'embedps_shards_led{job="embedps", instance="b"}', values: 5x5}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="EmbedpsNodeCutOff", instance="a"}', value: 1}]
+
+  - name: disks are too small or give errors, a table is lost, and a node crashes again and again
+    interval: 1m
+    input_series:
+      - {series: 'embedps_disk_outgrown{job="embedps", instance="a"}', values: 1x10}
+      - {series: 'embedps_copy_lacks_room{job="embedps", instance="b"}', values: 1x10}
+      - {series: 'embedps_disk_unreadable{job="embedps", instance="c"}', values: 1x10}
+      - {series: 'embedps_replicas_refusing_tables{job="embedps", instance="d"}', values: 2x10}
+      - {series: 'embedps_uptime_seconds{job="embedps", instance="e"}', values: 70 10 70 10 70 10 70 10 70 10 70}
+      - {series: 'embedps_uptime_seconds{job="embedps", instance="once"}', values: 700 10+60x9}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="EmbedpsDiskTooSmall", instance="a"}', value: 1}
+          - {labels: '{alertname="EmbedpsDiskTooSmall", instance="b"}', value: 1}
+          - {labels: '{alertname="EmbedpsDiskUnreadable", instance="c"}', value: 1}
+          - {labels: '{alertname="EmbedpsTableRefused", instance="d"}', value: 1}
+          - {labels: '{alertname="EmbedpsNodeRestarting", instance="e"}', value: 1}
+
   - name: a quick restart wakes nobody, and a lasting outage does
     interval: 30s
     input_series:

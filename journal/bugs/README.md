@@ -85,6 +85,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [4090: `recover --from` evicted the hottest rows, and passed a lowered `max_rows`](4090-recover-ignored-a-newer-max-rows.md)
 - [4091: `recover --from` took an altered admission or wire in silence](4091-recover-took-an-altered-admission-or-wire.md)
 - [4093: `recover --from` denied that the snapshot had a table which was restored from it](4093-recover-denied-a-restored-table.md)
+- [5603: `purge` deleted the replicas of a shard that the map had lost (L125)](5603-purge-deleted-a-lost-split.md)
+- [5604: `purge` deleted the files of a shard that broke during its question (L126)](5604-purge-did-not-look-again.md)
 
 ## Old disks and former members
 
@@ -129,6 +131,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [4010: Replicas from before a `recover` gave way to a map](4010-replicas-gave-way-to-a-map.md)
 - [5011: Open: after a rollback past a `recover`, the next one fails every time](5011-recover-fails-again-and-again.md)
 - [4011: The checkpoints of replaced histories misled `recover` (open in part)](4011-kept-checkpoints-misled-recover.md)
+- [5605: Going back to 0.4.0 destroyed the files that a node had set aside (L127)](5605-a-rollback-destroyed-files-set-aside.md)
 
 ## Damaged, full and unreadable disks
 
@@ -258,6 +261,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3865: A drain crowded a zone while its own zone rebooted](3865-a-drain-crowded-a-zone-during-a-reboot.md)
 - [3940: A split that waited for a node held up every `alter` of a lifetime](3940-a-waiting-split-held-up-alters.md)
 - [3941: A split never ends beside a very slow disk (open)](3941-a-split-never-ends-beside-a-very-slow-disk.md)
+- [5606: `status` reported an outage of shards that it could not reach (W126)](5606-status-took-unreached-for-broken.md)
 
 ## Overload and narrow links
 
@@ -365,6 +369,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3435: A push whose session had ended kept no rows alive](3435-an-ended-session-kept-no-rows.md)
 - [3662: Sweeps of many tables held up every step](3662-sweeps-of-many-tables-held-up-steps.md)
 - [3801: A leader that was elected again forgot its grants](3801-a-leader-that-was-elected-again-forgot-its-grants.md)
+- [5601: Rows expired while a push arrived under a standing grant (L123)](5601-rows-expired-under-a-standing-grant.md)
+- [5602: A split deleted rows whose push was still arriving (L124)](5602-a-split-expired-arriving-rows.md)
 
 ## Hostile input, tokens and secrets
 
@@ -406,6 +412,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3432: A learning rate of -0.0 made replicas differ](3432-a-negative-zero-rate.md)
 - [3701: A rotation to a narrower token stopped the job](3701-a-narrower-token-stopped-the-job.md)
 - [3702: A byte order mark hid the first entry of a PEM file](3702-a-byte-order-mark-hid-a-certificate.md)
+- [5608: The chart gave the nodes' private key to backups and followers (S103)](5608-the-chart-gave-clients-the-key.md)
 
 ## The client and writers
 
@@ -729,6 +736,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3519: Ten seconds after SIGTERM, a gateway cut off calls that still had time](3519-a-stopping-gateway-cut-calls-off.md)
 - [3520: The error of a real bad sector ended the whole node](3520-a-bad-sector-ended-the-node.md)
 - [3700: A log that nobody read stopped the cluster](3700-an-unread-log-stopped-the-cluster.md)
+- [5607: No alert fired for disks that were too small, and a critical one fired for a node that was cut off (O102, O103)](5607-alerts-missed-disks-and-blamed-a-cut.md)
 
 ## Tests and the simulator
 

@@ -137,6 +137,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [4761: A thread takes a stripe through all the jobs](4761-stripes-side-by-side.md)
 - [4842: A node borrows the memory of a new disk's node](4842-borrowed-memory.md)
 - [5023: Cold rows stay in RAM, and there is no tier on SSD](5023-no-tier-on-ssd.md)
+- [5600: An upload belongs to its connection, and not to a leader](5600-an-upload-belongs-to-its-connection.md)
 
 ## The log, checkpoints and copies
 

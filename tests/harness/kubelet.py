@@ -131,6 +131,8 @@ class Kubelet:
                 folder = self.folder / "claims" / claim
             case {"emptyDir": {"medium": "Memory"}}:
                 folder = self.marks / pod.ip
+            case {"secret": {"secretName": secret, "items": items}}:
+                files = {it["path"]: self.secret(secret)[it["key"]] for it in items}
             case {"secret": {"secretName": secret}}:
                 files = self.secret(secret)
             case {"projected": _}:

@@ -9,7 +9,7 @@ from typing import Any
 
 import pytest
 
-from cluster import Cluster, Node, StartCluster, reserve_port
+from cluster import Node, StartCluster, reserve_port
 from intruder import AS_OWNER, AS_READER, AS_TRAINER, OPENING_BYTES, answer, call, hear_hello, sign
 from waiting import elapse
 

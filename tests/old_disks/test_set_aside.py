@@ -54,8 +54,8 @@ def test_the_last_copy_outlasts_a_map_whose_members_have_lost_their_disks(
     assert values(cluster) == {5}
 
 
-def lose_pushes_to_a_recover(cluster: Cluster, is_unreadable: bool = False) -> Node:
-    """The shard restarts with 3 pushes while a node with 5 is down. Returns that, with its new replica."""
+def recover_without_the_best(cluster: Cluster) -> Node:
+    """The shard restarts with 3 pushes while a node with 5 is down. Returns that node."""
     best, laggard, third = cluster.replicas(0)
     add(cluster, 3)
     cluster.verify()
@@ -66,6 +66,12 @@ def lose_pushes_to_a_recover(cluster: Cluster, is_unreadable: bool = False) -> N
     laggard.start()
     third.start()
     cluster.run("recover", "--yes")
+    return best
+
+
+def lose_pushes_to_a_recover(cluster: Cluster, is_unreadable: bool = False) -> Node:
+    """Returns the node with 5 pushes, once it has set them aside and has a new replica."""
+    best = recover_without_the_best(cluster)
     best.wrapper = failing_reads(best, "1+") if is_unreadable else []
     best.start()
     eventually(lambda: [it["node"] for it in set_aside(cluster)] == [best.address], "the alarm")

@@ -53,6 +53,23 @@ def test_the_manifests_fit_the_schemas(version: str) -> None:
             validate(found, version, strict=True)
 
 
+def test_only_nodes_and_gateways_get_the_private_key() -> None:
+    files = {
+        found["metadata"]["name"].partition("-setup-")[0] + "/" + found["kind"]: volume["secret"].get("items")
+        for found in objects(EVERYTHING + ",tlsSecret=tls")
+        for volume in found.get("spec", {}).get("template", {}).get("spec", {}).get("volumes", [])
+        if volume["name"] == "tls"
+    }
+    authority = [{"key": "ca.crt", "path": "ca.crt"}]
+    assert files == {
+        "ps/StatefulSet": None,
+        "ps-gateway/Deployment": None,
+        "ps/Job": authority,
+        "ps-backup/Deployment": authority,
+        "ps-follower/Deployment": authority,
+    }
+
+
 def test_no_manifest_removes_a_pod_or_stops_a_second_one() -> None:
     """An upgrade or a rollback of the chart sets the manifest's fields, and leaves the others alone."""
     specs = {found["kind"]: found.get("spec") for found in objects()}

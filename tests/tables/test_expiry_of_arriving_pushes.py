@@ -94,8 +94,10 @@ def test_rows_outlive_a_push_that_arrives_slowly_at_an_entry_node(
 
 
 def test_rows_outlive_a_split_while_their_push_arrives(start_cluster: StartCluster, proxies: Proxies) -> None:
-    cluster = start_cluster(1, shards=1, replicas=1, prepare=proxies.attach)
+    """Other nodes lead the new shards."""
+    cluster = start_cluster(shards=1, prepare=proxies.attach)
     with beside_another_worker(cluster, has_grant=False) as table:
         push = push_slowly(table, proxies, RETRY_PATIENCE_S + 2 * LIFETIME_S)
         cluster.run("split", "--shards", "2")
+        assert len({it["leader"] for it in cluster.wait_settled()["shards"]}) == 2
         assert count_lost_rows(table, push) == 0

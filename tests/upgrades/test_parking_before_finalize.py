@@ -1,4 +1,4 @@
-"""Release 0.4.0 would delete a parked table's rows, so a folder that has any must keep it out."""
+"""Release 0.4.0 would delete parked tables and files that are set aside, so their folders keep it out."""
 
 import json
 from pathlib import Path
@@ -12,6 +12,7 @@ from test_parked_tables import parked
 from test_recover_plans import reboot_onto, shard_apart_from_the_catalog
 from test_recovered_definitions import fill, fork, keep
 from test_rollbacks import save
+from test_set_aside import recover_without_the_best
 
 
 def at_level_2(start_cluster: StartCluster, tmp_path: Path) -> Cluster:
@@ -82,3 +83,15 @@ def test_the_catalog_is_not_recovered_until_a_shard_that_is_away_has_returned(
     cluster.run("recover", "--yes", keep(next(iter(old_disks))))
     eventually(lambda: parked(cluster).get("lost"), "the shard to park the table")
     eventually(lambda: one_way_nodes(cluster) >= {node.address for node in others}, "the shard's floors")
+
+
+@pytest.mark.isolated
+def test_files_that_are_set_aside_end_the_way_back_for_their_node(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = open_folders(start_cluster, unpack("level-2", tmp_path), TRAINED, 3)
+    best = recover_without_the_best(cluster)
+    assert not one_way_nodes(cluster)
+    best.start()
+    eventually(lambda: cluster.status()["alarms"], "the alarm")
+    assert one_way_nodes(cluster) == {best.address}

@@ -25,8 +25,12 @@ impl Admin {
     /// A map that still has a replica there would call the node back, even with an empty folder. So it also waits
     /// until no node that answers has such a map.
     ///
-    /// The catalog goes on with it if the caller stops waiting.
-    pub async fn drain(&self, nodes: &BTreeSet<Address>, progress: impl FnMut(&str)) -> Result<(), Error> {
+    /// The catalog goes on with it if the caller stops waiting. It returns the last map that it has seen.
+    pub async fn drain(
+        &self,
+        nodes: &BTreeSet<Address>,
+        progress: impl FnMut(&str),
+    ) -> Result<Arc<ClusterMap>, Error> {
         let mut progress = without_repeats(progress);
         let survey = self.survey_from(self.leaders_map().await?).await;
         let mut map = survey.map;
@@ -81,7 +85,7 @@ impl Admin {
                         let behind: Vec<_> =
                             behind.map(|(other, _)| other).filter(|it| !nodes.contains(it)).collect();
                         if behind.is_empty() {
-                            return Ok(());
+                            return Ok(map);
                         }
                         listed(&behind)
                     }

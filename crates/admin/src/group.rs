@@ -30,6 +30,8 @@ pub(crate) struct Group<'a> {
     outdated: Vec<&'a Address>,
     /// The nodes of those replicas that run release 0.4.0, if the others ignore them for the sake of a table in doubt.
     pub(crate) barred: Vec<&'a Address>,
+    /// The nodes of the voters that run, and have not answered this command.
+    pub(crate) out_of_reach: Vec<&'a Address>,
 }
 
 pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<ShardId, Group<'a>> {
@@ -44,7 +46,7 @@ pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<
         let wanted = if id == ShardId::CATALOG { catalog_voters } else { replicas };
         let (members, target) = (&placement.members, &placement.target[..]);
         let settings = map.settings;
-        let (replicas, relics, outdated, barred) = Default::default();
+        let (replicas, relics, outdated, barred, out_of_reach) = Default::default();
         let ceding = map.ranges.child_of(id).map(|(_, range)| range);
         let kept_range = map.ranges.of(id).map(|own| ceding.and_then(|it| own.without(it)).unwrap_or(own));
         groups.insert(
@@ -61,6 +63,7 @@ pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<
                 relics,
                 outdated,
                 barred,
+                out_of_reach,
             },
         );
     }
@@ -176,6 +179,15 @@ impl<'a> Group<'a> {
 
     pub(crate) fn has_majority(&self) -> bool {
         self.voters().count() >= self.members.majority()
+    }
+
+    /// Whether it may well save pushes, though the voters that have answered are too few to show that, or lack its leader.
+    pub(crate) fn is_unknown(&self) -> bool {
+        let (present, unseen) = (self.voters().count(), self.out_of_reach.len());
+        unseen > 0
+            && (self.leader().is_none() || !self.has_majority())
+            && present + unseen >= self.members.majority()
+            && self.halted().next().is_none()
     }
 
     /// The nodes of a majority of the voters that have all their rows, and know of nothing lost. If their disks are

@@ -15,6 +15,8 @@ pub struct GroupStatus {
     /// The part of all IDs that it owns, from 0 to 1.
     pub share: f64,
     pub healthy: bool,
+    /// Whether it may be serving and saving pushes, though `serving` or `takes_pushes` is false: nodes that run have not answered.
+    pub unknown: bool,
     /// Whether some replica answers pulls.
     pub serving: bool,
     /// Whether it can save pushes, or for the catalog changes to the map.
@@ -65,6 +67,7 @@ impl GroupStatus {
             id: group.id,
             share: ranges.of(group.id).map_or(0.0, |it| it.width() as f64 / 2f64.powi(64)),
             healthy: group.is_healthy(),
+            unknown: group.is_unknown(),
             serving: group.is_fresh(),
             takes_pushes: group.takes_pushes(reports),
             full: group.is_full(reports),

@@ -14,6 +14,8 @@ pub struct NodeStatus {
     pub why_silent: Option<String>,
     /// Whether it runs, and would not talk to this command.
     pub turned_away: bool,
+    /// Whether other nodes hear it, though it has not answered this command. That is asked only if a shard's state depends on it.
+    pub out_of_reach: bool,
     /// The release that it runs.
     pub version: Option<String>,
     pub zone: String,
@@ -60,6 +62,7 @@ impl NodeStatus {
             up: report.is_some(),
             why_silent: None,
             turned_away: false,
+            out_of_reach: false,
             version: report.map(|report| report.activity.version.clone()),
             zone: info.zone.clone(),
             state: if info.is_given_up() { NodeState::Dead } else { info.state },

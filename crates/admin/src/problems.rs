@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use embedps_protocol::{Address, ClusterMap, Impasse, NodeState, Phase, ShardId};
+use embedps_protocol::{Address, ClusterMap, Impasse, NodeState, Phase, ShardId, Trouble};
 
-use crate::NodeStatus;
 use crate::group::{Group, sorted};
 use crate::remains::{lacks_rows, remains};
 use crate::words::{group_names, listed};
+use crate::{NodeStatus, Reports};
 
 /// One survey cannot tell whether a repair advances, so it promises nothing.
 const WAIT: &str = "Wait while that advances, and take no other node down meanwhile";
@@ -16,10 +16,15 @@ const CLOSED: &str = ". No node that answers has the rows, so they stay CLOSED u
                       SNAPSHOT, or --empty, which puts initial values in their place";
 
 /// The gravest first.
-pub(crate) fn list(map: &ClusterMap, nodes: &[NodeStatus], groups: &BTreeMap<ShardId, Group>) -> Vec<String> {
+pub(crate) fn list(
+    map: &ClusterMap,
+    reports: &Reports,
+    nodes: &[NodeStatus],
+    groups: &BTreeMap<ShardId, Group>,
+) -> Vec<String> {
     let mut causes = BTreeMap::<(bool, String), Vec<ShardId>>::new();
     for group in groups.values().filter(|group| !group.is_healthy()) {
-        let closed = if lacks_rows(group.id, &remains(group)) { CLOSED } else { "" };
+        let closed = if !group.is_unknown() && lacks_rows(group.id, &remains(group)) { CLOSED } else { "" };
         causes.entry((group.leader().is_some(), cause(group, nodes) + closed)).or_default().push(group.id);
     }
     // First, because it puts all that follows in doubt.
@@ -31,6 +36,12 @@ pub(crate) fn list(map: &ClusterMap, nodes: &[NodeStatus], groups: &BTreeMap<Sha
             )
         })
         .collect();
+    problems.extend(silent(nodes, |node| node.out_of_reach && !node.turned_away).map(|(nodes, why)| {
+        format!(
+            "{nodes}: running, since other nodes hear it, but this command gets no answer{why}. Check the network \
+             from this machine, or run the command on another"
+        )
+    }));
     problems.extend(causes.into_iter().map(|((_, cause), ids)| format!("{}: {cause}", group_names(&ids))));
     let is_short = |group: &&Group| {
         let own = group.foremost().filter(|it| it.fresh).and_then(|it| it.tenancy?.range());
@@ -54,39 +65,15 @@ pub(crate) fn list(map: &ClusterMap, nodes: &[NodeStatus], groups: &BTreeMap<Sha
         false => format!("after {:?} of silence its replicas are rebuilt elsewhere", settings.grace),
     };
     problems.extend(
-        silent(nodes, |node| !node.turned_away && node.state == NodeState::Active)
+        silent(nodes, |node| !node.turned_away && !node.out_of_reach && node.state == NodeState::Active)
             .map(|(nodes, why)| format!("{nodes}: no answer{why}. Restart it, or {otherwise}")),
     );
 
-    let mut note = |applies: &dyn Fn(&NodeStatus) -> bool, what: &str| {
-        let struck: Vec<_> = nodes.iter().filter(|node| applies(node)).map(|node| &node.address).collect();
-        if !struck.is_empty() {
-            problems.push(format!("{}: {what}", listed(&struck)));
-        }
-    };
-    note(
-        &|node| node.out_of_memory,
-        "at the memory limit, so pushes that need new rows are refused. Add nodes, drop a table or raise --memory-limit",
-    );
-    note(
-        &|node| node.disk_trouble,
-        "the disk is full or does not answer. Free some space, or replace the node",
-    );
-    note(
-        &|node| node.disk_is_outgrown,
-        "the disk is too small for more rows, and a shard with a majority of such disks refuses new ones. Free some space \
-         until it holds four times the node's rows, or add nodes",
-    );
-    note(
-        &|node| node.copy_lacks_room,
-        "a replica has no room for its checkpoint on the disk, so a move waits, and in memory mode a crash can lose more. Free \
-         some space, or replace the node",
-    );
-    note(
-        &|node| node.unreadable,
-        "the disk gave an error when a replica was read, which may still be sound. The node keeps trying. Mend the disk, and \
-         restart the node if that takes it, before you accept any loss. Until then its log grows, and may fill the disk",
-    );
+    for Trouble { advice, is_in, .. } in Trouble::ALL {
+        let struck = nodes.iter().map(|node| &node.address).filter(|it| reports.get(*it).is_some_and(is_in));
+        let struck = Vec::from_iter(struck);
+        problems.extend((!struck.is_empty()).then(|| format!("{}: {advice}", listed(&struck))));
+    }
 
     let active = nodes.iter().filter(|node| node.state == NodeState::Active).count();
     if active < settings.replicas as usize {
@@ -163,6 +150,9 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
         return format!(
             "HALTED: {holder} has shown that disks were rolled back, and {what} may be missing. {remedy}"
         );
+    }
+    if group.is_unknown() || (!missing.is_empty() && missing == group.out_of_reach) {
+        return format!("not known, without an answer from {}", listed(&group.out_of_reach));
     }
     if !group.barred.is_empty() {
         return format!(

@@ -1,17 +1,20 @@
 //! Files that nodes have set aside: the alarm in `status`, and `embedps purge`, which ends it.
 //!
 //! A purge names the very files that the operator has seen, so it takes nothing that was set aside meanwhile. It leaves those
-//! of a group that lacks a replica, since `recover` may yet need them.
+//! that `recover` may yet need, and judges that again just before it deletes any.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
+use std::sync::Arc;
 
 use bytesize::ByteSize;
 use embedps_protocol::disk::AsideId;
 use embedps_protocol::{Address, Answer, ClusterId, ClusterMap, Doubt, Level, Op, ShardId};
 use serde::{Serialize, Serializer};
 
-use crate::group::{groups, sorted};
+use crate::group::{Group, groups, sorted};
+use crate::ownership::settle;
 use crate::words::{columns, group_names, listed};
 use crate::{Admin, Error, Reports};
 
@@ -27,6 +30,8 @@ pub struct SetAsideStatus {
     pub doubt: Doubt,
     /// Their size, if the node knows it.
     pub bytes: Option<u64>,
+    /// Whether they are of a shard that the map has lost, and that `recover` would take back.
+    pub owns_rows: bool,
     #[serde(skip)]
     id: AsideId,
 }
@@ -38,21 +43,25 @@ fn shard_if_any<S: Serializer>(shard: &Option<ShardId>, to: S) -> Result<S::Ok, 
     }
 }
 
-pub(crate) fn set_aside(reports: &Reports) -> Vec<SetAsideStatus> {
+pub(crate) fn set_aside(map: &ClusterMap, reports: &Reports) -> Vec<SetAsideStatus> {
+    let settled = LazyCell::new(|| settle(map, reports));
+    let owns_rows = |shard| map.ranges.of(shard).is_none() && settled.ranges.of(shard).is_some();
     let all = reports.iter().flat_map(|(node, report)| {
         report.set_aside.iter().map(|it| SetAsideStatus {
             node: node.clone(),
             shard: it.shard,
             doubt: it.doubt,
             bytes: it.bytes,
+            owns_rows: it.shard.is_some_and(owns_rows),
             id: it.id,
         })
     });
     all.collect()
 }
 
-fn reason(doubt: Doubt) -> &'static str {
-    match doubt {
+fn reason(files: &SetAsideStatus) -> &'static str {
+    match files.doubt {
+        _ if files.owns_rows => "the map has lost its split, and no other shard has its rows",
         Doubt::Unconfirmed => "the members have not confirmed that they hold its pushes",
         Doubt::Unreadable => "the disk gives errors for it, or it is damaged",
         Doubt::DamagedLog => "it failed its checks",
@@ -70,20 +79,22 @@ fn nodes_without_details(reports: &Reports) -> Vec<&Address> {
 }
 
 /// One for each reason, however many nodes it holds for.
-pub(crate) fn alarms(reports: &Reports) -> Vec<String> {
-    let all = set_aside(reports);
+pub(crate) fn alarms(map: &ClusterMap, reports: &Reports) -> Vec<String> {
+    let all = set_aside(map, reports);
     let mut alike = BTreeMap::<_, Vec<_>>::new();
-    all.iter().for_each(|it| alike.entry(it.doubt).or_default().push(it));
-    let alarms = alike.into_iter().map(|(doubt, files)| {
+    all.iter().for_each(|it| alike.entry((it.owns_rows, reason(it))).or_default().push(it));
+    let alarms = alike.into_iter().map(|((owns_rows, reason), files)| {
         let nodes = sorted(files.iter().map(|it| &it.node));
         let shards = Vec::from_iter(BTreeSet::from_iter(files.iter().filter_map(|it| it.shard)));
         let what = if shards.is_empty() { "a log".into() } else { format!("a replica of {}", group_names(&shards)) };
-        format!(
-            "{}: {what} is SET ASIDE, because {}. It may hold pushes that the cluster has lost. See docs/operations.md, \
-             and run `embedps purge` once you can do without it",
-            listed(&nodes),
-            reason(doubt)
-        )
+        let advice = match owns_rows {
+            true => "Run `embedps recover`, which takes it back",
+            false => {
+                "It may hold pushes that the cluster has lost. See docs/operations.md, and run `embedps purge` once you \
+                 can do without it"
+            }
+        };
+        format!("{}: {what} is SET ASIDE, because {reason}. {advice}", listed(&nodes))
     });
     let early = Some(nodes_without_details(reports)).filter(|it| !it.is_empty()).map(|nodes| {
         format!(
@@ -138,13 +149,19 @@ impl Purge {
             return Err(refusal.into());
         }
         let is_named = |node: &Address| options.nodes.is_empty() || options.nodes.contains(node);
-        let groups = groups(map, reports);
+        let settled = settle(map, reports);
+        let groups = groups(&settled, reports);
+        let is_sound = |group: &Group| {
+            group.is_healthy()
+                && settled.ranges == map.ranges
+                && group.voters().all(|(_, replica)| replica.lost_tables.is_empty())
+        };
         // A log has entries of every shard, and an abandoned child has rows of whichever owns its range now.
         let is_needless = |it: &SetAsideStatus| match it.shard.and_then(|shard| groups.get(&shard)) {
-            Some(group) => group.is_healthy(),
-            None => groups.values().all(|group| group.is_healthy()),
+            Some(group) => is_sound(group),
+            None => groups.values().all(is_sound),
         };
-        let named = set_aside(reports).into_iter().filter(|it| {
+        let named = set_aside(map, reports).into_iter().filter(|it| {
             is_named(&it.node)
                 && (options.shards.is_empty() || it.shard.is_some_and(|it| options.shards.contains(&it)))
         });
@@ -161,7 +178,7 @@ impl Display for Purge {
             let lines = files.iter().map(|it| {
                 let shard = it.shard.map_or("(log)".into(), |it| it.to_string());
                 let size = it.bytes.map_or("-".into(), |it| ByteSize(it).to_string());
-                [it.node.to_string(), shard, size, reason(it.doubt).into()]
+                [it.node.to_string(), shard, size, reason(it).into()]
             });
             columns(["NODE", "SHARD", "SIZE", "KEPT BECAUSE"], lines)
         };
@@ -196,8 +213,19 @@ impl Admin {
         Purge::draw(&survey.map, &survey.reports, options)
     }
 
-    /// It may be repeated.
-    pub async fn purge(&self, purge: &Purge) -> Result<(), Error> {
+    /// Deletes the files of the plan that a new one would delete too, and returns what it has done. It may be repeated.
+    pub async fn purge(&self, plan: &Purge, options: &PurgeOptions) -> Result<Purge, Error> {
+        let mut purge = self.plan_purge(options).await?;
+        let is_among = |all: &[SetAsideStatus], it: &SetAsideStatus| {
+            all.iter().any(|other| (&other.node, other.id) == (&it.node, it.id))
+        };
+        purge.files.retain(|it| is_among(&plan.files, it));
+        if let Some(files) = plan.files.iter().find(|it| purge.silent.contains(&it.node)) {
+            return Err(Error::Invalid(format!(
+                "nothing was deleted, since {} no longer answers",
+                files.node
+            )));
+        }
         for files in purge.files.chunk_by(|a, b| a.node == b.node) {
             let (node, op) = (&files[0].node, Op::Purge(files.iter().map(|it| it.id).collect()));
             match self
@@ -213,6 +241,23 @@ impl Admin {
                 }
             }
         }
-        Ok(())
+        Ok(purge)
+    }
+
+    /// Fails if any of the nodes has files set aside, which would go with its disk.
+    pub async fn check_nothing_set_aside(
+        &self,
+        map: Arc<ClusterMap>,
+        nodes: &BTreeSet<Address>,
+    ) -> Result<(), Error> {
+        let reports = self.survey_from(map).await.reports;
+        match Vec::from_iter(nodes.iter().filter(|it| reports.get(*it).is_some_and(|it| it.has_set_aside))) {
+            keepers if keepers.is_empty() => Ok(()),
+            keepers => Err(Error::Invalid(format!(
+                "no replicas are left, but files are SET ASIDE on {}, which may hold pushes that the cluster has lost. Keep \
+                 that disk until `embedps purge` has deleted them",
+                listed(&keepers)
+            ))),
+        }
     }
 }

@@ -17,4 +17,6 @@ pub(crate) struct Silence {
     pub(crate) why: String,
     /// Whether a node runs there, and turned this command away. It may well be serving.
     pub(crate) turned_away: bool,
+    /// Whether other nodes have heard it since.
+    pub(crate) is_heard: bool,
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use embedps_protocol::{ClusterMap, Durability, Level, Load, ReplicaReport, Shortfall};
+use embedps_protocol::{Address, ClusterMap, Durability, Level, Load, ReplicaReport, Shortfall};
 use embedps_table::{Table, TableSpec, Tally, Usage};
 use serde::Serialize;
 
@@ -100,6 +100,10 @@ impl Status {
     /// As [`Self::assemble`], where it is known why some nodes gave no report.
     pub(crate) fn assemble_with(map: &ClusterMap, reports: &Reports, silences: &Silences) -> Self {
         let mut groups = groups(map, reports);
+        for group in groups.values_mut() {
+            let is_heard = |node: &&Address| silences.get(*node).is_some_and(|it| it.is_heard);
+            group.out_of_reach = group.missing().into_iter().filter(is_heard).collect();
+        }
         let ranges = decided_ranges(map, &groups);
         let split = SplitStatus::of(map, &ranges, &groups, reports);
         groups.retain(|shard, _| ranges.parent_of(*shard).is_none());
@@ -115,6 +119,7 @@ impl Status {
         for (address, silence) in silences {
             if let Some(node) = nodes.get_mut(address) {
                 (node.why_silent, node.turned_away) = (Some(silence.why.clone()), silence.turned_away);
+                node.out_of_reach = silence.is_heard;
             }
         }
         for shard in &shards {
@@ -146,7 +151,7 @@ impl Status {
             node.heard_s = steward.and_then(|it| it.heard.get(&node.address)).map(|age| age.as_secs_f64());
         }
         let shortfall = steward.and_then(|it| it.shortfall.clone());
-        let mut problems = problems::list(map, &nodes, &groups);
+        let mut problems = problems::list(map, reports, &nodes, &groups);
         problems.extend(placement::problems(shortfall.as_ref()));
         let parked = ParkedTable::list(map, reports, &groups);
         let unconfirmed = parked_status::unconfirmed(map, reports);
@@ -175,8 +180,8 @@ impl Status {
             slowed,
             problems,
             warnings,
-            alarms: purge::alarms(reports),
-            set_aside: purge::set_aside(reports),
+            alarms: purge::alarms(map, reports),
+            set_aside: purge::set_aside(map, reports),
             cluster: map.cluster.to_string(),
             map_version: map.version,
             replicas: map.settings.replicas,

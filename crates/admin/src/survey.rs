@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::Callee;
+use embedps_protocol::peer::{ANNOUNCE_PERIOD, announce_stretch};
 use embedps_protocol::{
-    Address, Answer, ClusterId, ClusterMap, Decline, Holder, MapUpdate, NodeReport, Op, WorkerMap,
+    Address, Answer, ClusterId, ClusterMap, Decline, Holder, MapUpdate, NodeReport, Op, ShardId, WorkerMap,
 };
 use futures_util::future::{join, select_ok};
 use futures_util::stream::{self, StreamExt};
@@ -120,19 +121,37 @@ impl Admin {
         Ok(self.judge(self.survey().await?).await)
     }
 
-    /// Asks once more the nodes of groups that seem to lack only a leader. Nodes answer at different times, so among
-    /// hundreds of groups one is often seen between the two ends of a handover.
+    /// Asks once more about the groups that seem to lack a leader or a majority. Nodes answer at different times, so among
+    /// hundreds of groups one is often seen between the two ends of a handover. And a node that this command cannot reach may be
+    /// serving all the same, which only its partners and the catalog's leader can tell.
     pub async fn judge(&self, mut survey: Survey) -> Status {
-        let groups = groups(&survey.map, &survey.reports).into_values();
-        let unled = groups.filter(|group| group.leader().is_none() && group.is_fresh());
-        let nodes =
-            BTreeSet::from_iter(unled.flat_map(|it| Vec::from_iter(it.voters().map(|it| it.0.clone()))));
-        if !nodes.is_empty() {
-            sleep(HANDOVER_TIME).await;
+        let (groups, is_silent) =
+            (groups(&survey.map, &survey.reports), |it| survey.silences.contains_key(it));
+        let (mut nodes, mut pause) = (BTreeSet::new(), Duration::ZERO);
+        for group in groups.values().filter(|group| group.leader().is_none() || !group.has_majority()) {
+            if group.missing().into_iter().any(is_silent) {
+                // By then, each node that runs has announced itself again.
+                pause = HANDOVER_TIME + ANNOUNCE_PERIOD * announce_stretch(survey.map.nodes.len());
+                nodes.extend(groups[&ShardId::CATALOG].leader().cloned());
+            } else if group.is_fresh() {
+                pause = pause.max(HANDOVER_TIME);
+            } else {
+                continue;
+            }
+            nodes.extend(group.voters().map(|(node, _)| node.clone()));
         }
+        if nodes.is_empty() {
+            return survey.status();
+        }
+        sleep(pause).await;
         let answers = stream::iter(nodes).map(|node| inspect(self, node, survey.map.cluster, Op::Inspect));
         let answers: Vec<_> = answers.buffer_unordered(PARALLEL_NODES).collect().await;
-        survey.reports.extend(answers.into_iter().filter_map(|(node, report)| Some((node, report.ok()?))));
+        for (node, report) in answers.into_iter().filter_map(|(node, report)| Some((node, report.ok()?))) {
+            for heard in heard_by(&report, pause) {
+                survey.silences.entry(heard.clone()).and_modify(|silence| silence.is_heard = true);
+            }
+            survey.reports.insert(node, report);
+        }
         survey.status()
     }
 
@@ -193,6 +212,15 @@ impl Admin {
     }
 }
 
+/// The nodes that the report's node has heard within the last `span`, which is longer than a replica takes to miss another.
+fn heard_by(report: &NodeReport, span: Duration) -> impl Iterator<Item = &Address> {
+    let announced = report.heard.iter().filter(move |(_, age)| **age < span).map(|(node, _)| node);
+    let voters = report.replicas.iter().filter(|it| it.fresh).flat_map(|replica| {
+        replica.members.voters.iter().map(|it| &it.node).filter(|node| !replica.missing.contains(node))
+    });
+    announced.chain(voters)
+}
+
 pub(crate) async fn map_of(io: &impl Io, node: &Address, callee: Callee) -> Result<Arc<ClusterMap>, Error> {
     map_within(io, node, callee, io.quick()).await
 }
@@ -226,5 +254,5 @@ async fn inspect(
         Err(error @ embedps_net::Error::Stranger) => (error.to_string(), false),
         Err(error) => (error.to_string(), error.is_permanent()),
     };
-    (node, Err(Silence { why, turned_away }))
+    (node, Err(Silence { why, turned_away, is_heard: false }))
 }

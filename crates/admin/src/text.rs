@@ -64,13 +64,17 @@ impl Display for Status {
 impl Status {
     /// The gravest thing that is true.
     fn verdict(&self) -> String {
-        let refusing = self.shards.iter().filter(|shard| !shard.takes_pushes).count();
+        let known = || self.shards.iter().filter(|shard| !shard.unknown);
+        let refusing = known().filter(|shard| !shard.takes_pushes).count();
         let full = self.shards.iter().filter(|shard| shard.full).count();
         match () {
-            () if self.shards.iter().any(|shard| !shard.serving) => "UNAVAILABLE on some shards".into(),
+            () if known().any(|shard| !shard.serving) => "UNAVAILABLE on some shards".into(),
             () if refusing > 0 => format!("REFUSING PUSHES on {refusing} of {} shards", self.shards.len()),
             () if full > 0 => format!("FULL, refusing new rows on {full} of {} shards", self.shards.len()),
-            () if !self.catalog.serving || !self.catalog.takes_pushes => "WITHOUT ITS CATALOG".into(),
+            () if !(self.catalog.unknown || self.catalog.serving && self.catalog.takes_pushes) => {
+                "WITHOUT ITS CATALOG".into()
+            }
+            () if self.groups().any(|group| group.unknown) => "PARTLY OUT OF THIS COMMAND'S REACH".into(),
             () if !self.well => "DEGRADED, with every shard serving".into(),
             () if self.slowed => "healthy, but SLOWED DOWN".into(),
             () => "healthy".into(),

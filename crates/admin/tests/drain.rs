@@ -79,7 +79,7 @@ async fn drain(lag: [bool; 3], state: NodeState) -> Result<(), Error> {
         }
         is_over.store(true, Ordering::Relaxed);
     }
-    timeout(PATIENCE, draining).await.expect("it ends")
+    timeout(PATIENCE, draining).await.expect("it ends").map(drop)
 }
 
 #[tokio::test]
@@ -119,7 +119,7 @@ async fn drain_at_once(is_later: bool, state: NodeState, last_version: u64) -> R
         }));
     }
     let admin = Admin::new(vec![nodes[0].into()], Credentials::default());
-    timeout(PATIENCE, admin.drain(&[DRAINED.into()].into(), |_| ())).await.expect("it ends")
+    timeout(PATIENCE, admin.drain(&[DRAINED.into()].into(), |_| ())).await.expect("it ends").map(drop)
 }
 
 /// As one that was drained before, and waits with an empty folder for another cluster.

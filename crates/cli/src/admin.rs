@@ -67,7 +67,9 @@ pub(crate) async fn drain(args: args::Drain) -> Outcome {
     } else if args.reboot {
         admin.drain(&nodes, tell).await?;
         let drained_at = tokio::time::Instant::now();
-        nodes.iter().try_for_each(|node| show(format_args!("{node} is empty, and can be rebooted.\n")))?;
+        nodes
+            .iter()
+            .try_for_each(|node| show(format_args!("{node} has no replicas, and can be rebooted.\n")))?;
         if let Some(command) = args.with {
             let run = move || std::process::Command::new("sh").arg("-c").arg(command).status();
             let status = tokio::task::spawn_blocking(run).await??;
@@ -79,7 +81,8 @@ pub(crate) async fn drain(args: args::Drain) -> Outcome {
         admin.take_back_after_restart(&nodes, drained_at, tell).await?;
         "has restarted, and takes its share again"
     } else {
-        admin.drain(&nodes, tell).await?;
+        let map = admin.drain(&nodes, tell).await?;
+        admin.check_nothing_set_aside(map, &nodes).await?;
         "is empty, and can be shut down"
     };
     nodes.iter().try_for_each(|node| show(format_args!("{node} {outcome}.\n")))
@@ -189,19 +192,27 @@ pub(crate) async fn purge(args: args::Purge) -> Outcome {
     let shards =
         if let Some(Force::Groups(shards)) = args.shards { Vec::from_iter(shards) } else { Vec::new() };
     let admin = args.cluster.admin()?;
-    let purge = admin.plan_purge(&PurgeOptions { nodes: args.node, shards, force: args.force }).await?;
+    let options = PurgeOptions { nodes: args.node, shards, force: args.force };
+    let mut purge = admin.plan_purge(&options).await?;
     show(&purge)?;
     if !purge.files.is_empty() {
         if !args.yes {
             confirm()?;
         }
-        admin.purge(&purge).await?;
-        show("They are deleted.\n")?;
+        let planned = purge.files.len();
+        purge = admin.purge(&purge, &options).await?;
+        match purge.files.len() {
+            deleted if deleted == planned => show("They are deleted.\n")?,
+            deleted => show(format_args!(
+                "The cluster has changed meanwhile, so {deleted} of those {planned} are deleted.\n"
+            ))?,
+        }
     }
     if purge.spared.is_empty() {
         return Ok(());
     }
-    Err("some files stay; wait until `embedps status` shows their shards healthy, or pass --force".into())
+    Err("some files stay; wait until `embedps status` shows no problem with their shards, or pass --force"
+        .into())
 }
 
 fn confirm() -> Outcome {

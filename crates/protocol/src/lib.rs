@@ -40,6 +40,7 @@ pub mod spare;
 mod split;
 mod time;
 mod tombstones;
+mod trouble;
 mod vacancies;
 mod worker_map;
 mod writer;
@@ -78,6 +79,7 @@ pub use snapshot::{CutFate, CutStep, RestoreStep};
 pub use split::{Bequest, Serial, SplitChange, SplitStep, Splitting, Tenancy};
 pub use time::Time;
 pub use tombstones::Tombstones;
+pub use trouble::Trouble;
 pub use worker_map::{KnownMap, Location, WorkerMap, WorkerMapUpdate};
 pub use writer::{
     Batch, WriterIds, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name, fingerprint,

@@ -204,7 +204,7 @@ impl Default for Limits {
             tick: Duration::from_millis(25),
             election_ticks: 16,
             reigns: 1 << 20,
-            announce: Duration::from_millis(500),
+            announce: embedps_protocol::peer::ANNOUNCE_PERIOD,
             max_flat_nodes: 32,
             tree_fan_in: 6,
             pull_wait: Duration::from_millis(50),

@@ -57,10 +57,19 @@ securityContext:
 {{- end }}
 {{- end }}
 
+{{/* For a client. With the nodes' key it could pose as a node, so it gets only the authority. */}}
 {{- define "embedps.volumes" -}}
 - {name: scratch, emptyDir: {}}
-{{- if .Values.tlsSecret }}
-- {name: tls, secret: {secretName: {{ .Values.tlsSecret | quote }}}}
+{{- with .Values.tlsSecret }}
+- {name: tls, secret: {secretName: {{ quote . }}, items: [{key: ca.crt, path: ca.crt}]}}
+{{- end }}
+{{- end }}
+
+{{/* For a program that serves TLS. */}}
+{{- define "embedps.serverVolumes" -}}
+- {name: scratch, emptyDir: {}}
+{{- with .Values.tlsSecret }}
+- {name: tls, secret: {secretName: {{ quote . }}}}
 {{- end }}
 {{- end }}
 

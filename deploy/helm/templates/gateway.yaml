@@ -54,6 +54,6 @@ spec:
           volumeMounts:
             {{- include "embedps.mounts" $ | nindent 12 }}
       volumes:
-        {{- include "embedps.volumes" $ | nindent 8 }}
+        {{- include "embedps.serverVolumes" $ | nindent 8 }}
 {{- end }}
 {{- end }}

@@ -111,7 +111,7 @@ spec:
         # pod once ran could vouch for an old snapshot of the volume.
         - name: mark
           emptyDir: {medium: Memory, sizeLimit: 1Mi}
-        {{- include "embedps.volumes" . | nindent 8 }}
+        {{- include "embedps.serverVolumes" . | nindent 8 }}
   volumeClaimTemplates:
     - metadata:
         name: data

@@ -117,7 +117,7 @@ async fn a_later_level_turns_an_old_node_down_but_no_old_worker() {
 async fn levels_that_are_changed_on_the_way_fail_the_proofs() {
     async fn pass_on<const N: usize>(from: &mut DuplexStream, to: &mut DuplexStream, flipped: Option<usize>) {
         let mut bytes: [u8; N] = read(from).await.unwrap();
-        flipped.into_iter().for_each(|at| bytes[at] ^= 4);
+        flipped.into_iter().for_each(|at| bytes[at] ^= 8);
         write(to, &bytes).await.unwrap();
     }
     let node = [Secret::new("sesame")];

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_protocol::{Demand, Gauges, Load, NodeReport, Phase, ReplicaReport, ShardId};
+use embedps_protocol::{Demand, Gauges, Load, NodeReport, Phase, ReplicaReport, ShardId, Trouble};
 use embedps_table::Usage;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
@@ -133,13 +133,14 @@ fn register_node(registry: &mut Registry, view: &View) {
         ("row_limit_bytes", node.memory_limit_bytes, "Memory that rows may take"),
         ("resident_bytes", node.counters.resident_bytes, "Memory held by the process"),
         ("log_bytes", node.log_bytes, "Log on disk that is still needed"),
-        ("out_of_memory", node.out_of_memory.into(), "1 while new rows are refused for lack of memory"),
-        ("disk_trouble", node.disk_trouble.into(), "1 while the disk is full or does not answer"),
         ("set_aside", node.set_aside.len() as u64, "Replicas and logs that may hold lost pushes, and are kept until `embedps purge`"),
         ("busiest_shard", busiest.0.into(), "The shard of which the most rows were pulled here lately"),
         ("busiest_shard_pulled_rows_per_second", busiest_rows_per_s, "How many that were"),
     ] {
         registry.register(name, help, ConstGauge::new(value as i64));
+    }
+    for Trouble { metric, advice, is_in } in Trouble::ALL {
+        registry.register(metric, format!("1 while this holds: {advice}"), ConstGauge::new(i64::from(is_in(node))));
     }
     let help = "For how long the oldest request here has lately waited, counting pushes that wait for a grant";
     registry.register("backlog_seconds", help, ConstGauge::new(node.backlog.as_secs_f64()));
@@ -178,6 +179,7 @@ fn register_replicas(registry: &mut Registry, view: &View) {
         ("replicas_missing_a_voter", count(&|at| !at.missing.is_empty()), "Replicas that do not hear all others"),
         ("replicas_short_of_voters", count(&is_short), "Voters whose shards have too few voters with rows"),
         ("replicas_without_majority", count(&lack_majority), "Replicas that hear too few others to go on"),
+        ("replicas_refusing_tables", count(&|at| !at.lost_tables.is_empty()), "Replicas that refuse a table whose rows they have lost"),
         ("freshness_age_seconds", age.as_secs_f64(), "Of the oldest freshness proof; at 0.2 pulls stop"),
         ("replication_lag_entries", replicas().map(|at| at.gauges.lag_entries).max().unwrap_or(0) as f64,
             "Committed and not applied, on the replica that is furthest behind"),

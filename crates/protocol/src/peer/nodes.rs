@@ -9,6 +9,17 @@ use crate::{
     Address, Claim, ClusterMap, Contents, HistoryId, Membership, ReplicaId, ShardId, Verdict, layout,
 };
 
+/// How often a node of a small cluster announces itself to the catalog.
+pub const ANNOUNCE_PERIOD: Duration = Duration::from_millis(500);
+
+/// How many times longer that period is among so many nodes. It grows so that the catalog's leader, which has shards to serve too,
+/// is not buried in announcements, and stays short enough for the default grace period to hold several.
+pub fn announce_stretch(nodes: usize) -> u32 {
+    const NODES_PER_PERIOD: usize = 32;
+    const MAX_STRETCH: usize = 10;
+    nodes.div_ceil(NODES_PER_PERIOD).clamp(1, MAX_STRETCH) as u32
+}
+
 /// Enough of a node's map to tell whether it is that of former members, who have only moved replicas since they parted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MapBasis {

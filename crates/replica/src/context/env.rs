@@ -13,10 +13,6 @@ use crate::Limits;
 
 /// Its pulls, its entries that are not yet applied, and the newest applied ones that others may lack.
 const QUEUES_PER_REPLICA: usize = 3;
-/// Nodes beyond this many make the period of announcements longer.
-const ANNOUNCERS_PER_PERIOD: usize = 32;
-/// It stays short enough for the default grace to hold several.
-const MAX_ANNOUNCE_STRETCH: usize = 10;
 /// After this many announcements without a word, a node counts as down.
 const SILENT_ANNOUNCEMENTS: u32 = 4;
 
@@ -135,10 +131,9 @@ impl Env {
         (self.limits.threads / self.replicas.saturating_sub(1).max(1)).max(1)
     }
 
-    /// The period of each node's announcements in a cluster of this size. It grows with the cluster, so that
-    /// the catalog's leader, which has shards to serve too, is not buried in them.
+    /// The period of each node's announcements in a cluster of this size.
     pub(crate) fn announce_period(&self, nodes: usize) -> Duration {
-        self.limits.announce * nodes.div_ceil(ANNOUNCERS_PER_PERIOD).clamp(1, MAX_ANNOUNCE_STRETCH) as u32
+        self.limits.announce * embedps_protocol::peer::announce_stretch(nodes)
     }
 
     /// For how long a node may be silent in a cluster of this size, before it counts as down.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embedps_protocol::peer::Body;
-use embedps_protocol::{Doubt, Position, ReplicaId, SetAside, ShardId, Time};
+use embedps_protocol::{Doubt, Level, Position, ReplicaId, SetAside, ShardId, Time};
 
 use super::Node;
 use crate::context::Context;
@@ -100,6 +100,14 @@ impl Node {
         shards.into_iter().for_each(|shard| self.review_place(shard));
         self.review_retiring();
         self.review_asides();
+        // Release 0.4.0 would erase a replica's files, and reuse the log that they need. It refuses a folder with this floor.
+        if self.cx.levels.floor < Level::THIRD
+            && self.cx.limits.levels.contains(Level::THIRD)
+            && self.set_aside_files().iter().any(|it| it.shard.is_some())
+        {
+            tracing::warn!("files are set aside, so this node can no longer go back to release 0.4.0");
+            self.cx.raise_floor(Level::THIRD);
+        }
         let Remains { inquiries, traces, .. } = &mut self.remains;
         for (&(shard, replica), trace) in traces.iter().filter(|(_, it)| it.cluster == map.cluster) {
             if map.placement(shard).is_some_and(|it| it.members.may_lack_pushes_of(&trace.members)) {

@@ -132,6 +132,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5011: Open: after a rollback past a `recover`, the next one fails every time](5011-recover-fails-again-and-again.md)
 - [4011: The checkpoints of replaced histories misled `recover` (open in part)](4011-kept-checkpoints-misled-recover.md)
 - [5605: Going back to 0.4.0 destroyed the files that a node had set aside (L127)](5605-a-rollback-destroyed-files-set-aside.md)
+- [5503: Only pulls and pushes carried a client's claims](5503-only-pulls-and-pushes-carried-claims.md)
+- [5504: A claim did not reach a rolled-back shard that had moved](5504-a-claim-did-not-reach-a-shard-that-had-moved.md)
 
 ## Damaged, full and unreadable disks
 

@@ -11,9 +11,6 @@ PROMOTION = pytest.mark.open_bug(
     "A lasting fault just as a replica gains or loses its vote can need `recover`", always=False
 )
 LEFTOVERS = pytest.mark.open_bug("In memory mode, a removed replica can leave its files behind", always=False)
-NO_HALT = pytest.mark.open_bug(
-    "A shard whose disks were rolled back may not halt before `recover`", always=False
-)
 
 
 @pytest.mark.parametrize(
@@ -21,7 +18,6 @@ NO_HALT = pytest.mark.open_bug(
     [
         pytest.param("lasting", 8001136, marks=PROMOTION),
         pytest.param("writers", 7200118, marks=LEFTOVERS),
-        pytest.param("rollbacks", 7201225, marks=NO_HALT),
     ],
 )
 def test_the_simulated_cluster_keeps_its_promises(mode: str, seed: int) -> None:

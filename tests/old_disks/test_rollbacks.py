@@ -119,6 +119,57 @@ def test_a_client_whose_pushes_are_gone_halts_the_shard(
     cluster.verify()
 
 
+READS: dict[str, Callable[[embedps.Client, embedps.Table, Path], object]] = {
+    "scan": lambda _, table, __: table.scan(5).read_all(),
+    "changes": lambda _, table, __: table.changes(timeout=2),
+    "stats": lambda _, table, __: table.stats(5),
+    "snapshot": lambda client, _, folder: client.snapshot(folder / "snapshot", timeout=5).result(),
+    "clone": lambda client, table, _: client.clone_table(table.name, "clone", timeout=5),
+    "writers": lambda client, *_: client.writers(5),
+    "resume": lambda client, table, _: client.resume(table, timeout=5),
+}
+
+
+@pytest.mark.parametrize("read", READS)
+def test_any_read_of_a_client_whose_pushes_are_gone_halts_the_shard(
+    start_cluster: StartCluster, tmp_path: Path, read: str
+) -> None:
+    cluster = start_cluster(1, shards=1, replicas=1)
+    with embedps.connect(cluster.address, PATIENCE_S, writer="w") as client:
+        table, ids = counter(client)
+        add(table, ids, 5)
+        disks = save(cluster.nodes)
+        # The shard has a new leader, so the claims of a sound shard are shown too.
+        READS["stats"](client, table, tmp_path)
+        add(table, ids, 10)
+        reboot_onto(disks)
+        cluster.wait_healthy()
+        with pytest.raises(embedps.Error):
+            READS[read](client, table, tmp_path)
+        assert_halted(cluster, 0, "")
+
+
+def test_a_client_halts_a_shard_that_had_moved_since_the_disks_were_saved(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(4, shards=1, replicas=1)
+    cluster.wait_settled()
+    disks, (holder,) = save(cluster.nodes), cluster.replicas(0)
+    cluster.run("drain", holder.address)
+    cluster.wait_settled(away_from=[holder])
+    with cluster.connect() as client:
+        table, ids = counter(client)
+        add(table, ids, 10)
+        reboot_onto(disks)
+
+        def is_halted() -> bool:
+            with pytest.raises(embedps.ShardUnavailable):
+                table.pull(ids, timeout=1)
+            return bool(cluster.status()["shards"][0]["halted"])
+
+        eventually(is_halted, "a halt")
+
+
 def test_the_catalog_halts_a_shard_though_its_clients_are_gone(start_cluster: StartCluster) -> None:
     cluster = start_cluster(12, shards=4)
     status = cluster.wait_settled()

@@ -121,9 +121,11 @@ impl Feed {
                 }
                 let voters = map.location(shard).map_or(Vec::new(), |location| location.voters.to_vec());
                 if is_exact && barrier.is_none() {
-                    let patience = patience.saturating_sub(began.elapsed()).min(QUICK);
-                    let found = barrier_of(admin, &map, shard, &voters, patience).await;
-                    barrier = found.map_err(|whys| excuses = whys).ok();
+                    let left = || patience.saturating_sub(began.elapsed());
+                    match barrier_of(admin, &map, shard, &voters, left().min(QUICK)).await {
+                        Ok(claim) => barrier = Some(admin.begin_read((&map, shard), claim, left()).await?),
+                        Err(whys) => excuses = whys,
+                    }
                 }
                 let order = if barrier.is_some() == is_exact {
                     feeds[0].0.order(admin, shard, &voters)

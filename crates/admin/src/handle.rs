@@ -1,20 +1,46 @@
 //! The handle through which every command reaches a cluster. Each command's file adds its own methods.
 
+use std::time::Duration;
+
+use embedps_client::Client;
 use embedps_net::{Credentials, TwoClusters};
-use embedps_protocol::{Address, ClusterId};
+use embedps_protocol::{Address, ClusterId, ShardId, SignedClaim, WorkerMap};
 
 use crate::ask::Links;
+use crate::{Error, MIN_PATIENCE};
 
 /// An operator's handle to a cluster. It connects when it has something to ask.
 pub struct Admin {
     pub(crate) seeds: Vec<Address>,
     pub(crate) links: Links,
+    /// See [`Self::reading_for`].
+    reader: Option<Client>,
 }
 
 impl Admin {
     /// `addresses` are any of the cluster's nodes.
     pub fn new(addresses: Vec<Address>, credentials: Credentials) -> Self {
-        Self { seeds: addresses, links: Links::new(credentials) }
+        Self { seeds: addresses, links: Links::new(credentials), reader: None }
+    }
+
+    /// It then reads no rows that lack a push which a shard has acknowledged to this client.
+    pub fn reading_for(self, client: &Client) -> Self {
+        Self { reader: Some(client.clone()), ..self }
+    }
+
+    /// Every read begins with a claim from the shard's leader, and passes that through here before it uses it.
+    pub(crate) async fn begin_read(
+        &self,
+        (map, shard): (&WorkerMap, ShardId),
+        given: SignedClaim,
+        patience: Duration,
+    ) -> Result<SignedClaim, Error> {
+        if let Some((client, hashes)) = self.reader.as_ref().zip(map.ranges.of(shard)) {
+            let confirmed =
+                client.confirm_pushes(hashes, Some(given.claim), patience.max(MIN_PATIENCE)).await;
+            confirmed.map_err(|error| Error::Unserved { what: "rows", shard, why: error.to_string() })?;
+        }
+        Ok(given)
     }
 
     /// Its token sees only the tables under this.

@@ -45,9 +45,9 @@ impl Admin {
         shard: ShardId,
         patience: Duration,
     ) -> Result<Scan<'_>, Error> {
-        let mut caller = Caller::new(self, map, shard, patience);
+        let mut caller = Caller::new(self, map.clone(), shard, patience);
         let claim = caller.insist(Op::Barrier { shard }, saved).await?;
-        Ok(Scan::new(caller, claim, false))
+        Ok(Scan::new(caller, self.begin_read((&map, shard), claim, patience).await?, false))
     }
 
     /// Begins a scan of the rows as they were at a [cut](Self::cut). Its pages fail if no replica has that any longer.
@@ -71,7 +71,8 @@ impl Admin {
         patience: Duration,
     ) -> Result<SignedClaim, Error> {
         let op = Op::Cut { shard, step: CutStep::Take { key, tables } };
-        Caller::new(self, map, shard, patience).insist(op, saved).await
+        let claim = Caller::new(self, map.clone(), shard, patience).insist(op, saved).await?;
+        self.begin_read((&map, shard), claim, patience).await
     }
 
     /// It may be used before the cut is taken.

@@ -232,6 +232,7 @@ impl Transfer {
         let Connection { timeout, cluster } = self.connection;
         let (config, admin) = (Config::new(cluster.clone().addresses()?), cluster.admin()?);
         let client = Client::connect(config, timeout.clamp(MIN_PATIENCE, LONGEST_CONNECT)).await?;
+        let admin = admin.reading_for(&client);
         let job = Job { client: &client, admin: &admin, location: &self.location, part, patience: timeout };
         let result = work(&job).await;
         // The work has flushed, or has failed for a reason of its own.

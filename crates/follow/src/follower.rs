@@ -43,7 +43,8 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
         (connect("--from", &options.from).await?, connect("--to", &options.to).await?);
     let credentials = [credentials(&options.from)?, credentials(&options.to)?];
     let admin = |config: &Config, nth: usize| Admin::new(config.addresses.clone(), credentials[nth].clone());
-    let (source_admin, destination_admin) = (admin(&options.from, 0).into(), admin(&options.to, 1).into());
+    let (source_admin, destination_admin) =
+        (admin(&options.from, 0).into(), admin(&options.to, 1).reading_for(&destination).into());
     let ends = Arc::new(Ends {
         prefix: narrower(options.prefix.clone(), credentials[0].prefix())?,
         options,

@@ -73,7 +73,7 @@ impl Reader {
     pub fn new(client: Client, config: &Config) -> Result<Self, Error> {
         let credentials = Credentials::new(config.credentials.clone());
         let credentials = credentials.map_err(|error| Error::Connect(error.to_string()))?;
-        let admin = Arc::new(Admin::new(Vec::new(), credentials));
+        let admin = Arc::new(Admin::new(Vec::new(), credentials).reading_for(&client));
         Ok(Self { client, admin, paging: Mutex::default() })
     }
 

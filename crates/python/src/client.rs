@@ -255,14 +255,16 @@ impl Client {
         timeout: f64,
     ) -> PyResult<Changes<'py>> {
         let (reader, wire) = (self.reader()?, wire.parse().map_err(PyValueError::new_err)?);
-        Changes::new(py, block_on(py, reader.read(name, cursor, wire, seconds(timeout)))?.map_err(exception)?)
+        let batch = block_on(py, reader.read(name, cursor, wire, seconds(timeout)))?.map_err(exception)?;
+        losses::warn(py, &self.client.get()?.losses())?;
+        Changes::new(py, batch)
     }
 
     /// Of the table that a pull would read now.
     fn scan(&self, py: Python, table: &Table, timeout: f64) -> PyResult<crate::scans::Scan> {
         let (client, patience) = (self.client.get()?, seconds(timeout).min(crate::loads::MAX_PATIENCE));
         let table = block_on(py, client.present_table(&table.0, patience))?.map_err(exception)?;
-        let admin = crate::snapshots::admin(&self.home.config())
+        let admin = crate::snapshots::admin(client)
             .map_err(|error| crate::errors::of_read("the scan cannot begin", &error))?;
         crate::scans::Scan::new(py, (client.clone(), admin), table, patience)
     }
@@ -546,12 +548,12 @@ impl Client {
     }
 
     fn cut(&self, contents: Contents, meant: Vec<(String, u64)>, timeout: f64) -> PyResult<Transfer> {
-        Transfer::cut(self.client.get()?.clone(), self.home.config(), (contents, meant), seconds(timeout))
+        Transfer::cut(self.client.get()?.clone(), (contents, meant), seconds(timeout))
     }
 
     fn snapshot(&self, location: String, part: &str, of: SnapshotOf, timeout: f64) -> PyResult<Transfer> {
         let target = (location, part.parse().map_err(PyValueError::new_err)?);
-        Transfer::snapshot(self.client.get()?.clone(), self.home.config(), target, of, seconds(timeout))
+        Transfer::snapshot(self.client.get()?.clone(), target, of, seconds(timeout))
     }
 
     fn restore(
@@ -566,7 +568,7 @@ impl Client {
         let ((tables, objects, origins), (drop_first, prefix, at)) = (choice, options);
         let origins = origins.into_iter().map(|(name, origin)| (name, TableId(origin))).collect();
         Transfer::restore(
-            self.home.config(),
+            self.client.get()?.clone(),
             source,
             embedps_export::RestoreOptions { tables, objects, origins, drop_first, prefix, at },
             seconds(timeout),
@@ -594,7 +596,7 @@ impl Client {
             ["optimizer", "lifetime", "wire"].map(|part| given.iter().any(|it| it == part));
         let chosen = embedps_table::Aspects { optimizer, lifetime, wire };
         let target = embedps_export::Target { name, spec, keeps_rate: !optimizer, chosen };
-        Transfer::clone_table(self.home.config(), source.0.clone(), target, seconds(timeout))
+        Transfer::clone_table(self.client.get()?.clone(), source.0.clone(), target, seconds(timeout))
     }
 
     /// What the pushes that are unanswered wait for.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embedps_admin::{Admin, Error as AdminError};
-use embedps_client::{Client, Error};
+use embedps_client::{Client, Error, Losses};
 use embedps_export::{Job, Part, Scanned};
 use embedps_protocol::Refusal;
 use embedps_table::Table;
@@ -18,7 +18,7 @@ use crate::process::{Local, block_on, runtime};
 type Batch<'py> = (Bound<'py, PyArray1<u64>>, Bound<'py, PyArray1<f32>>);
 
 #[pyclass(frozen, module = "embedps._native")]
-pub(crate) struct Scan(Local<Mutex<Reading>>);
+pub(crate) struct Scan(Local<Mutex<Reading>>, Losses);
 
 struct Reading {
     batches: mpsc::Receiver<Scanned>,
@@ -33,7 +33,7 @@ impl Scan {
         table: Table,
         patience: Duration,
     ) -> PyResult<Self> {
-        let (sender, batches) = mpsc::channel(1);
+        let ((sender, batches), losses) = (mpsc::channel(1), client.losses());
         let task = runtime(py)?.spawn(async move {
             let job = Job { client: &client, admin: &admin, location: "", part: Part::WHOLE, patience };
             embedps_export::scan(&job, &table, &sender).await.map_err(|error| match error.downcast_ref() {
@@ -43,7 +43,7 @@ impl Scan {
                 _ => of_read(&format!("the scan of table {:?} has failed", table.name), &error),
             })
         });
-        Ok(Self(Local::new(Mutex::new(Reading { batches, task: Some(task) }))))
+        Ok(Self(Local::new(Mutex::new(Reading { batches, task: Some(task) })), losses))
     }
 }
 
@@ -65,6 +65,7 @@ impl Scan {
     fn next<'py>(&self, py: Python<'py>) -> PyResult<Option<Batch<'py>>> {
         let reading = self.0.get()?;
         let batch = block_on(py, async { reading.lock().await.next().await })??;
+        crate::losses::warn(py, &self.1)?;
         Ok(batch.map(|it| (PyArray1::from_vec(py, it.ids), PyArray1::from_vec(py, it.vectors))))
     }
 }

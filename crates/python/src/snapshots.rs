@@ -53,14 +53,13 @@ struct Progress {
 impl Transfer {
     pub(crate) fn cut(
         client: Client,
-        config: Config,
         (contents, meant): (Contents, Vec<(String, u64)>),
         patience: Duration,
     ) -> PyResult<Self> {
         let (names, metadata, dense) = contents;
         Self::spawn(async move |_| {
             let job =
-                Job { client: &client, admin: &admin(&config)?, location: "", part: Part::WHOLE, patience };
+                Job { client: &client, admin: &admin(&client)?, location: "", part: Part::WHOLE, patience };
             let ticket = embedps_export::cut(&job, names.as_deref(), Notes { metadata, dense }).await?;
             check_origins(&ticket, &meant).map(|()| Done::Cut(ticket))
         })
@@ -68,7 +67,6 @@ impl Transfer {
 
     pub(crate) fn snapshot(
         client: Client,
-        config: Config,
         (location, part): (String, Part),
         of: SnapshotOf,
         patience: Duration,
@@ -83,7 +81,7 @@ impl Transfer {
             }
         };
         Self::spawn(async move |progress| {
-            let job = Job { client: &client, admin: &admin(&config)?, location: &location, part, patience };
+            let job = Job { client: &client, admin: &admin(&client)?, location: &location, part, patience };
             let on_cut =
                 |ticket: &Ticket| check_origins(ticket, &meant).map(|()| _ = progress.is_cut.set(()));
             embedps_export::snapshot(&job, moment, on_cut).await?;
@@ -92,7 +90,7 @@ impl Transfer {
     }
 
     pub(crate) fn restore(
-        config: Config,
+        caller: Client,
         (location, part): (String, Part),
         options: RestoreOptions,
         patience: Duration,
@@ -100,17 +98,17 @@ impl Transfer {
         let work = async move |job: &Job| {
             embedps_export::restore(&Job { location: &location, part, ..*job }, &options).await
         };
-        Self::load(config, Purpose::Restore, patience, work)
+        Self::load(caller, Purpose::Restore, patience, work)
     }
 
     /// It ends as the restore of one table would.
     pub(crate) fn clone_table(
-        config: Config,
+        caller: Client,
         source: embedps_table::Table,
         target: Target,
         patience: Duration,
     ) -> PyResult<Self> {
-        Self::load(config, Purpose::Clone, patience, async move |job| {
+        Self::load(caller, Purpose::Clone, patience, async move |job| {
             let Cloned { table, rows, warnings } = embedps_export::clone_table(job, &source, target).await?;
             Ok(Restored {
                 metadata: "null".into(),
@@ -124,14 +122,14 @@ impl Transfer {
 
     /// It pushes as a worker of its own, so that its failures and the caller's stay apart.
     fn load(
-        config: Config,
+        caller: Client,
         purpose: Purpose,
         patience: Duration,
         work: impl AsyncFnOnce(&Job) -> Result<Restored> + Send + 'static,
     ) -> PyResult<Self> {
         Self::spawn(async move |_| {
-            let admin = admin(&config).context(purpose.nothing_done())?;
-            let config = Config { limits: Limits::default(), ..config };
+            let admin = admin(&caller).context(purpose.nothing_done())?;
+            let config = Config { limits: Limits::default(), ..caller.home().config() };
             let client = Client::connect(config, patience).await.context(purpose.nothing_done())?;
             let loaded =
                 work(&Job { client: &client, admin: &admin, location: "", part: Part::WHOLE, patience })
@@ -266,8 +264,9 @@ pub(crate) fn check_location(location: &str) -> PyResult<()> {
 }
 
 /// It has no addresses of its own, so it can reach only the nodes in its job's map.
-pub(crate) fn admin(config: &Config) -> Result<Admin> {
-    Ok(Admin::new(Vec::new(), Credentials::new(config.credentials.clone())?))
+pub(crate) fn admin(client: &Client) -> Result<Admin> {
+    let credentials = Credentials::new(client.home().given().credentials.clone())?;
+    Ok(Admin::new(Vec::new(), credentials).reading_for(client))
 }
 
 fn exception(error: &anyhow::Error) -> PyErr {

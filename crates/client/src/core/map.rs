@@ -11,14 +11,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Address, Answer, Claim, Decline, Epoch, HistoryId, KnownMap, Op, Ownership, Ranges, Routing, ShardId,
-    SignedClaim, Time, Verdict, WorkerMap, WorkerMapUpdate,
+    Address, Answer, Claim, Decline, Epoch, HistoryId, KnownMap, Op, Ownership, Ranges, Response, Routing,
+    ShardId, SignedClaim, Time, Verdict, WorkerMap, WorkerMapUpdate,
 };
 use embedps_table::{Table, TableId};
 use rand::seq::IndexedRandom;
 
 use super::budget::Retry;
-use super::context::{Context, Task, Topic};
+use super::context::{Attempt, Context, Task, Topic};
+use super::older_maps::{OLDER_MAP, SHOWN_CLAIMS};
 
 /// The wait for a seed that does not answer doubles at most this often.
 const MAX_SEED_DOUBLINGS: u32 = 4;
@@ -220,9 +221,19 @@ impl Context {
         Some(self.map.not_before)
     }
 
-    pub(super) fn handle_map(&mut self, from: &Address, result: Result<Answer, Decline>) {
-        match result {
-            Ok(Answer::WorkerMap(update)) => drop(self.update_map(&update)),
+    pub(super) fn handle_map(&mut self, from: &Address, attempt: Attempt, response: Response) {
+        match response.result {
+            _ if attempt == SHOWN_CLAIMS => {}
+            Ok(Answer::WorkerMap(update)) if attempt == OLDER_MAP => {
+                update.apply(None).into_iter().for_each(|older| self.show_claims_by(&older));
+            }
+            Ok(Answer::WorkerMap(update)) => {
+                self.update_map(&update);
+                let (own, theirs) = (self.map.current.as_ref(), response.map_claim);
+                if own.zip(theirs).is_some_and(|(own, theirs)| own.claim() != theirs.claim) {
+                    self.fetch_older_map(from);
+                }
+            }
             Err(decline) if self.map.current.is_none() => {
                 self.map.declines.insert(from.clone(), decline);
                 self.wake(Task::Map);

@@ -15,6 +15,7 @@ mod lag;
 mod latency;
 mod map;
 mod nodes;
+mod older_maps;
 mod overdue;
 mod pull;
 mod push;
@@ -35,7 +36,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_protocol::{
-    Address, Answer, Batch, Decline, HashRange, Request, Response, ShardId, Time, WorkerMap,
+    Address, Answer, Batch, Claim, Decline, HashRange, Request, Response, ShardId, SignedClaim, Time,
+    WorkerMap,
 };
 use embedps_table::{Table, TableId};
 
@@ -175,6 +177,14 @@ impl Core {
             Err(error) => self.cx.outputs.push(Output::Pulled(call, Err(error))),
         }
         call
+    }
+
+    /// A pull that shows the claims for these hashes, apart from those that a `given` claim covers. `None` if none is left.
+    pub(crate) fn plan_confirmation(&self, hashes: HashRange, given: Option<Claim>) -> Option<PullPlan> {
+        let is_open = |held: &SignedClaim| given.is_none_or(|it| !it.covers(&held.claim));
+        let has_open = |shard: &ShardId| self.cx.claims(*shard).iter().any(is_open);
+        let shards = self.cx.routing().ranges.shares(hashes).map(|(shard, _)| shard).filter(has_open);
+        PullPlan::without_keys(self.cx.routing(), shards)
     }
 
     /// Takes a push, which ends in [`Output::Pushed`] however long that takes, and names the shards left out.
@@ -356,7 +366,7 @@ impl Core {
             cx.hear_ownership(shard, *said);
         }
         match topic {
-            Topic::Map => cx.handle_map(from, response.result),
+            Topic::Map => cx.handle_map(from, attempt, response),
             Topic::Pull(serial) => self.pulls.handle(cx, (serial, attempt), response),
             Topic::Push(serial) => self.pushes.handle_push(cx, serial, attempt, response.result),
             Topic::Session(shard) => self.pushes.handle_session(cx, shard, attempt, response.result),

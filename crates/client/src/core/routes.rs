@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use embedps_protocol::{
-    Address, Answer, Claim, ClaimFate, Decline, LeaderHint, Ranges, Response, ShardId, Time,
+    Address, Answer, Claim, ClaimFate, Claims, Decline, LeaderHint, Ranges, Response, ShardId, Time,
 };
 use rand::seq::IndexedRandom;
 
@@ -95,6 +95,11 @@ impl Context {
             let guess = location.and_then(|location| location.leader.as_ref());
             Route { leader: guess.map(|node| LeaderHint { term: 0, node: node.clone() }), ..Route::default() }
         })
+    }
+
+    /// For the pushes that the shard has acknowledged.
+    pub(super) fn claims(&self, shard: ShardId) -> Claims {
+        self.routes.get(&shard).map(|route| route.claims.list()).unwrap_or_default()
     }
 
     /// The nodes that may serve the shard. With the catalog down, the leader may be one that the map lacks.

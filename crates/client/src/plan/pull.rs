@@ -48,6 +48,13 @@ impl PullPlan {
         Ok(Self { is_probe: true, ..Self::new(map, &[Keys { table, ids: &[id] }])? })
     }
 
+    /// Asks these shards for no rows, which they give only if they hold the client's claims. `None` if there are no shards.
+    pub(crate) fn without_keys(routing: &Routing, shards: impl Iterator<Item = ShardId>) -> Option<Self> {
+        let parts = Vec::from_iter(shards.map(|shard| (shard, Bytes::new(), 0)));
+        let empty = Layout::new(routing, 0, &[]).and_then(|layout| Self::laid_out([].into(), layout, true));
+        (!parts.is_empty()).then(|| Self { parts, ..empty.expect("nothing is too large") })
+    }
+
     fn of_keys(map: &WorkerMap, keys: &[Keys], is_lookup: bool) -> Result<Self, Error> {
         let tables = keys.iter().map(|keys| map.tables.with_present_wire(keys.table).into_owned()).collect();
         Self::laid_out(tables, Layout::of(map, keys.iter().map(|keys| keys.ids))?, is_lookup)

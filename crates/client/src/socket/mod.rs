@@ -4,6 +4,7 @@
 //! before it returns has sent nothing.
 
 mod ack;
+mod claims;
 mod driver;
 mod edits;
 mod failures;

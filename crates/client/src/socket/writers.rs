@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embedps_protocol::{Batch, WriterState, WriterTag};
+use embedps_protocol::{Batch, HashRange, WriterState, WriterTag};
 use embedps_table::{Table, TableId};
 use tokio::time::Instant;
 
@@ -143,6 +143,9 @@ impl Client {
     }
 
     async fn ask_shards(&self, what: WriterCall, timeout: Duration) -> Result<Positions, Error> {
-        self.driver().call(Waiter::Writers, |core, now| core.writers(now, what, timeout)).answer().await
+        let left = countdown(timeout);
+        let positions = self.driver().call(Waiter::Writers, |core, now| core.writers(now, what, timeout));
+        let positions = positions.answer().await?;
+        self.confirm_pushes(HashRange::even(0, 1), None, left()).await.map(|()| positions)
     }
 }

@@ -16,7 +16,9 @@ impl Pulls {
         let Some(call) = whole.call.and_then(|call| self.calls.get_mut(&call)) else { return };
         call.serials.retain(|it| *it != serial);
         let shares = divide(&whole.all_keys, whole.piece.unwrap_or(whole.range), cx.routing());
-        for Share { shard, hashes, batch } in shares.into_iter().filter(|it| !it.batch.is_empty()) {
+        // A pull without keys is for the claims of the whole range.
+        let is_wanted = |share: &Share| !share.batch.is_empty() || whole.all_keys.is_empty();
+        for Share { shard, hashes, batch } in shares.into_iter().filter(is_wanted) {
             let answer_bytes = wanted_rows(&batch, &call.tables).map(|(_, bytes)| bytes).sum();
             let mut part = Part {
                 shard,

@@ -79,8 +79,9 @@ groups:
           summary: "No follower of {{ $labels.job }} answers, so its copies grow old"
 
       # A snapshot is a period old when the next begins, and that one takes time too.
+      # A command that keeps being restarted answers only some scrapes, and the gaps must not reset the alert.
       - alert: EmbedpsBackupMissed
-        expr: embedps_backup_age_seconds > 3 * embedps_backup_period_seconds
+        expr: last_over_time(embedps_backup_age_seconds[15m]) > 3 * last_over_time(embedps_backup_period_seconds[15m])
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -227,7 +227,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="EmbedpsBacklogGrowing", set="a"}', value: 1}
 
-  - name: hourly backups go on, keep failing, have never worked, or have lost their command
+  - name: hourly backups go on, keep failing, have never worked, keep restarting, or have lost their command
     interval: 1m
     input_series:
       - {series: 'embedps_backup_age_seconds{job="well"}', values: 600+60x59 600+60x59 600+60x59 600+60x59}
@@ -236,6 +236,8 @@ tests:
       - {series: 'embedps_backup_period_seconds{job="failing"}', values: 3600x240}
       - {series: 'embedps_backup_age_seconds{job="never"}', values: Inf+0x240}
       - {series: 'embedps_backup_period_seconds{job="never"}', values: 3600x240}
+      - {series: 'embedps_backup_age_seconds{job="restarting"}', values: _x210 Inf+0x2 stale _x2 Inf+0x2 stale _x2 Inf+0x2 stale _x2 Inf+0x2 stale _x2}
+      - {series: 'embedps_backup_period_seconds{job="restarting"}', values: _x210 3600+0x2 stale _x2 3600+0x2 stale _x2 3600+0x2 stale _x2 3600+0x2 stale _x2}
       - {series: 'embedps_backup_period_seconds{job="gone"}', values: 3600x9 stale}
       - {series: 'up{job="backup-down"}', values: 0x240}
     promql_expr_test:
@@ -244,6 +246,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="EmbedpsBackupMissed", job="failing"}', value: 1}
           - {labels: '{alertname="EmbedpsBackupMissed", job="never"}', value: 1}
+          - {labels: '{alertname="EmbedpsBackupMissed", job="restarting"}', value: 1}
           - {labels: '{alertname="EmbedpsBackupsDown", job="gone"}', value: 1}
           - {labels: '{alertname="EmbedpsBackupsDown", job="backup-down"}', value: 1}
 

@@ -685,6 +685,15 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3914: Writers lacked room after a restore](3914-writers-lacked-room-after-a-restore.md)
 - [4080: A snapshot of a table object held another table](4080-a-snapshot-of-an-object-held-another-table.md)
 - [4092: A clone or restore that got its room while it waited lost all positions](4092-room-made-meanwhile-cost-the-positions.md)
+- [5301: A run that failed at its end deleted a snapshot that others needed](5301-a-failed-run-deleted-a-parent.md)
+- [5302: After the clock was set back, retention deleted the newest snapshots](5302-retention-went-by-the-clock.md)
+- [5303: A restore took an old snapshot, or another cluster's](5303-a-restore-took-the-wrong-snapshot.md)
+- [5304: What killed runs left stopped all later backups](5304-leftovers-filled-the-disk.md)
+- [5305: `restore --prefix` replaced trained tables](5305-a-prefix-replaced-trained-tables.md)
+- [5306: A restore made a snapshot lack a table in silence, or fail for all teams](5306-a-restore-beside-a-snapshot.md)
+- [5307: After `recover --from`, the batches of a prefixed table counted twice](5307-renamed-writers-counted-twice.md)
+- [5308: A team's rename or drop ended the restore of all teams](5308-a-teams-rename-ended-a-restore.md)
+- [5309: Backups that failed from the start raised no alert](5309-restarts-reset-the-backup-alerts.md)
 
 ## Following
 

@@ -251,6 +251,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [4320: Copies that appear whole, and go with their source](4320-copies-that-appear-whole.md)
 - [4321: A manifest without a number of pods, and a snapshot that other programs can read](4321-manifests-and-snapshot-folders.md) (partly superseded)
 - [4800: An incremental snapshot compares rows, and servers keep nothing for it](4800-incremental-snapshots-compare-rows.md)
+- [5300: A series has one order and one owner of deletions](5300-one-order-and-one-owner-of-deletions.md)
 
 ## Operating and security
 

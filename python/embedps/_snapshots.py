@@ -4,7 +4,9 @@ import atexit
 import json
 import operator
 import os
-from collections.abc import Iterable, Iterator
+import sys
+import threading
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from datetime import datetime, timezone
 from typing import Any
@@ -115,19 +117,25 @@ def write_part(
     transfer = connection.native.snapshot(location, f"{index}/{count}", of, timeout)
     with _interruptible(transfer):
         transfer.wait_for_cut()
-    failure = _native.Failure()
+    failure, untold = _native.Failure(), threading.Lock()
+
+    def tell() -> None:
+        """Waits for the end. Whoever gets there first says what the snapshot lacks."""
+        if (warning := transfer.written()) and untold.acquire(blocking=False):
+            _exit_code.warn(warning)
+
     if _ending.has_begun():
         # As in an `atexit` handler, where the interpreter has waited for its threads already.
-        _see_through(transfer, location, failure)
+        _see_through(tell, location, failure)
     else:
         # The interpreter waits for this thread before it exits.
         _ending.Errand(
-            target=_see_through, args=(transfer, location, failure), name="embedps-snapshot", daemon=False
+            target=_see_through, args=(tell, location, failure), name="embedps-snapshot", daemon=False
         ).start()
-    return Handle(connection, transfer, lambda: None, failure)
+    return Handle(connection, transfer, tell, failure)
 
 
-def _see_through(transfer: _native.Transfer, location: str, failure: _native.Failure) -> None:
+def _see_through(wait: Callable[[], None], location: str, failure: _native.Failure) -> None:
     process = _native.this_process()
 
     def cut_short() -> None:
@@ -137,7 +145,7 @@ def _see_through(transfer: _native.Transfer, location: str, failure: _native.Fai
 
     atexit.register(cut_short)
     try:
-        transfer.check()
+        wait()
     except Error as error:
         # Nobody may be waiting for the handle, and a backup that is missing must not go unnoticed.
         _exit_code.fail(f"the snapshot to {location} has failed: {error}", failure)
@@ -155,11 +163,12 @@ def restore(
     meant: Iterable[tuple[str, int]] = (),
     prefix: str = "",
     at: datetime | None = None,
+    replace: bool = False,
 ) -> Any:
     """Without a prefix, it fails if a name in `meant`, or a table object's, has gone to another table."""
     if at is not None and not isinstance(at, datetime):
         raise TypeError(f"at must be a datetime, not {type(at).__name__}")
-    options = drop_first, prefix, at and at.astimezone(timezone.utc)
+    options = drop_first, prefix, replace, at and at.astimezone(timezone.utc)
     index, count = map(operator.index, part)
     given = tables if tables is None or isinstance(tables, str) else list(tables)
     location, names = os.fspath(path), None if given is None else names_of(given, timeout)
@@ -172,7 +181,9 @@ def restore(
     native.settle(left_s)
     arguments = location, f"{index}/{count}", (names, objects, sorted(origins)), options, timeout
     with _interruptible(native.restore(*arguments)) as transfer:
-        metadata, placed, warnings = transfer.restored()
+        metadata, placed, warnings, chosen = transfer.restored()
+    if chosen != location:
+        print(f"embedps: restored the snapshot in {chosen}", file=sys.stderr, flush=True)
     for warning in warnings:
         _exit_code.warn(warning)
     for table in placed:
@@ -186,7 +197,7 @@ def clone(connection: Connection, source: Table, name: str, given: dict[str, Any
     connection.flush(timeout)
     arguments = source._native, name, definition, list(given), timeout
     with _interruptible(connection.native.clone_table(*arguments)) as transfer:
-        _, (table,), warnings = transfer.restored()
+        _, (table,), warnings, _ = transfer.restored()
     for warning in warnings:
         _exit_code.warn(warning)
     return Table(connection, table)

@@ -36,7 +36,7 @@ def chain(cluster, table, location, length, *arguments):
 
 
 def restored_count(client, name, path, **options):
-    client.restore(path, prefix="copy.", **options)
+    client.restore(path, prefix="copy.", replace=True, **options)
     (value,) = counts(client.table(f"copy.{name}"), ids=IDS[:1])
     return value
 

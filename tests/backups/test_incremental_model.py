@@ -182,5 +182,5 @@ def test_every_snapshot_that_is_kept_is_the_models(start_cluster, tmp_path):
         kept = [it for it in run.saved if it[0].exists()]
         assert kept[-2:] == run.saved[-2:] and any(parent_of(folder) for folder, _, _ in kept)
         for _, time, rows in kept:
-            client.restore(tmp_path, at=time, prefix="copy.")
+            client.restore(tmp_path, at=time, prefix="copy.", replace=True)
             assert {name: rows_of(client.table(f"copy.{name}")) for name in rows} == rows

@@ -13,6 +13,7 @@ from cluster import PATIENCE_S, StartCluster
 from embedps._connection import Connection
 from snapshots import count, counts, remote, s3
 from test_table_races import filled
+from test_teams import Team
 
 __all__ = ["remote", "s3"]  # fixtures
 
@@ -157,3 +158,28 @@ def test_a_restore_of_an_object_replaces_only_its_table(
             "namesake": {"trial": 5, "live": 7},
         }
         assert values() == expected[meanwhile]
+
+
+@pytest.mark.parametrize("swap", [False, True])
+def test_a_teams_rename_gives_way_to_the_restore_of_all_teams(
+    start_cluster: StartCluster, s3: S3, remote: str, swap: bool
+) -> None:
+    cluster = start_cluster(1, replicas=1)
+    team = Team(cluster)
+    live, trial = f"{team.prefix}live", f"{team.prefix}trial"
+    with cluster.connect() as operator, team.connect() as member, ThreadPoolExecutor() as pool:
+        filled(member, live, 1), filled(operator, "other", 1)
+        operator.snapshot(remote).result(PATIENCE_S)
+        filled(member, trial, 2)
+        if not swap:
+            member.drop_table(live)
+        s3.hang_at(".parquet")
+        restoring = pool.submit(operator.restore, remote)
+        assert s3.hangs.wait(PATIENCE_S)
+        try:
+            with pytest.raises(embedps.Error, match="once that has ended"):
+                member.rename_table(trial, live, swap=swap, timeout=PATIENCE_S)
+        finally:
+            s3.wake.set()
+        restoring.result()
+        assert [member.table(it).pull([0]).item() for it in (live, trial)] == [1, 2]

@@ -1,5 +1,6 @@
 """A restore under a prefix gives an experiment all tables and writers of one moment, and changes none."""
 
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -7,8 +8,10 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster
+from cluster import PATIENCE_S, Cluster, StartCluster
+from failpoints import Failpoint
 from snapshots import IDS, count, counters, counts
+from test_large_backups import running
 from test_teams import Team
 
 ONES = -np.ones((len(IDS), 4), np.float32)
@@ -41,7 +44,11 @@ def test_it_can_be_repeated_and_run_in_parts(client: embedps.Client, name: str, 
     for it in table, copy:
         count(it).result(PATIENCE_S)
     with ThreadPoolExecutor() as pool:
-        list(pool.map(lambda nth: client.restore(tmp_path, prefix="exp.", part=(nth, 2)), range(2)))
+        list(
+            pool.map(
+                lambda nth: client.restore(tmp_path, prefix="exp.", replace=True, part=(nth, 2)), range(2)
+            )
+        )
     assert (counts(copy), counts(table)) == ({1}, {2})
 
 
@@ -55,3 +62,36 @@ def test_it_never_replaces_a_source(client: embedps.Client, name: str, tmp_path:
         with pytest.raises(embedps.SnapshotError, match="which the rows come from"):
             client.restore(tmp_path, prefix=prefix)
     assert counts(*tables) == {1}
+
+
+def test_it_replaces_a_table_with_rows_only_if_told_to(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    table, _ = counters(client, name)
+    client.snapshot(tmp_path, tables=[table]).result(PATIENCE_S)
+    client.table(f"exp.{table.name}", 4)
+    client.restore(tmp_path, prefix="exp.")
+    count(copy := client.table(f"exp.{table.name}")).result(PATIENCE_S)
+    with pytest.raises(embedps.SnapshotError, match=r"nothing was restored.*replace=True"):
+        client.restore(tmp_path, prefix="exp.", drop_first=True)
+    command = "restore", str(tmp_path), "--prefix=exp."
+    assert "is in use" in cluster.run(*command, "--part=1/2", check=False).stderr
+    assert counts(copy) == {2}
+    cluster.run(*command, "--replace")
+    assert counts(copy) == {1}
+
+
+def test_it_spares_a_table_that_is_trained_while_it_loads(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(1, shards=1, replicas=1)
+    last_step = Failpoint(cluster, "load: only the last step is left").arm()
+    with cluster.connect() as client:
+        counters(client)
+        client.snapshot(tmp_path).result(PATIENCE_S)
+        with running(cluster, "restore", str(tmp_path), "--prefix=exp.") as restore:
+            last_step.wait()
+            count(trained := client.table("exp.t-0", 8)).result(PATIENCE_S)
+            restore.send_signal(signal.SIGCONT)
+            assert "is in use" in restore.communicate(timeout=PATIENCE_S)[1]
+        assert counts(trained) == {1} and "exp.t-1" not in client.tables()

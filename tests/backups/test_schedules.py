@@ -13,6 +13,7 @@ from cluster import PATIENCE_S, eventually
 from series import parent_of, rows_of, take
 from snapshots import IDS, count, counters, counts, flip, remote, s3
 from test_large_backups import running
+from test_series_and_clocks import take_at
 from web import free_address, get
 
 __all__ = ["remote", "s3"]  # fixtures
@@ -128,3 +129,16 @@ def test_a_writer_replays_exactly_from_a_chain_that_was_taken_under_training(sta
         with embedps.connect(cluster.address, PATIENCE_S, writer=f"{nth}.w") as client:
             train(client, f"{nth}.t", lambda batch: batch == batches)
             assert rows_of(client.table(f"{nth}.t")) == expected
+
+
+def test_its_age_shows_while_the_storage_hangs_and_the_clock_is_behind(s3, remote, start_cluster):
+    cluster = start_cluster(1, shards=1, replicas=1)
+    with cluster.connect() as client:
+        counters(client)
+    command = "snapshot", remote, "--every=1h", "--keep=1", "--series=a"
+    take_at(cluster, "+1d", remote, *command[3:])
+    for hanging in "", "_draft":
+        s3.hang_at(hanging)
+        with free_address() as http, running(cluster, *command, "--http", http):
+            assert s3.hangs.wait(PATIENCE_S)
+            assert metric(http, "age_seconds") == float("inf")

@@ -7,6 +7,7 @@ import pytest
 import embedps
 from bucket import S3
 from cluster import PATIENCE_S, Cluster, StartCluster
+from series import written
 from snapshots import count, counters, counts, remote, s3
 from test_large_backups import running
 from test_teams import Team
@@ -16,7 +17,7 @@ __all__ = ["remote", "s3"]  # fixtures
 
 def take(cluster: Cluster, location: str | Path, *arguments: str) -> str:
     """Returns where it went."""
-    return cluster.run("snapshot", str(location), *arguments).stdout.split(" to ")[1].split(" (part")[0]
+    return written(cluster.run("snapshot", str(location), *arguments).stdout)
 
 
 def test_it_keeps_the_newest_and_all_that_it_did_not_write(

@@ -9,10 +9,14 @@ import embedps
 from cluster import PATIENCE_S, Cluster
 
 
+def written(said: str) -> str:
+    """The folder of the snapshot that a command says it has written."""
+    return said.split(" to ")[1].split(" (part")[0]
+
+
 def take(cluster, location, *arguments):
     """Adds an incremental snapshot if it can, and returns its folder."""
-    said = cluster.run("snapshot", str(location), "--incremental", *arguments).stdout
-    return said.split(" to ")[1].split(" (part")[0]
+    return written(cluster.run("snapshot", str(location), "--incremental", *arguments).stdout)
 
 
 def parent_of(folder):

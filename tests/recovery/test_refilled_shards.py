@@ -6,11 +6,11 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster
 from test_recover_from_snapshot import destroy, snapshot
-from test_recover_plans import IDS, counts
+from test_recover_plans import IDS, counts, shard_apart_from_the_catalog
 
 
-def train(cluster: Cluster, batches: int, step: float, name: str = "counts") -> None:
-    with embedps.connect(cluster.address, PATIENCE_S, writer="w") as client:
+def train(cluster: Cluster, batches: int, step: float, name: str = "counts", writer: str = "w") -> None:
+    with embedps.connect(cluster.address, PATIENCE_S, writer=writer) as client:
         table = counts(client, name)
         for batch in range(client.resume(table), batches):
             table.push(IDS, np.full((len(IDS), 1), -step, np.float32), batch=batch).result(PATIENCE_S)
@@ -35,6 +35,26 @@ def test_the_next_job_of_a_name_skips_no_batch(start_cluster: StartCluster, case
     cluster.run("recover", "--yes", "--from", path, "--same-table", "counts", "--same-table", "other")
     with cluster.connect() as client:
         assert client.writers()["w"]["counts"] is None, "the writer is not stopped"
+
+
+@pytest.mark.parametrize("shards", [3, 1], ids=["one shard is lost", "the only shard is lost"])
+def test_a_writer_that_a_prefix_has_renamed_repeats_no_batch(
+    start_cluster: StartCluster, shards: int
+) -> None:
+    cluster = start_cluster(6, shards=shards)
+    train(cluster, 3, 1)
+    path = snapshot(cluster)
+    cluster.run("restore", path, "--prefix", "exp.")
+    train(cluster, 5, 1, "exp.counts", "exp.w")
+
+    destroy(cluster.replicas(shard_apart_from_the_catalog(cluster) if shards > 1 else 0))
+    cluster.run("recover", "--yes", "--from", path, "--same-table", "exp.counts=counts")
+    cluster.wait_healthy()
+    with pytest.raises(embedps.Error, match="forget_writer"):
+        train(cluster, 5, 1, "exp.counts", "exp.w")
+    train(cluster, 4, 1)
+    with cluster.connect() as client:
+        assert (counts(client).pull(IDS, PATIENCE_S) == 4).all()
 
 
 @pytest.mark.parametrize("case", ["split-before", "split-since"])

@@ -73,6 +73,11 @@ pub struct Staged<'a> {
 }
 
 impl Admin {
+    /// The catalog's present map. `known` is any map of the cluster.
+    pub async fn whole_map(&self, known: &WorkerMap, patience: Duration) -> Result<Arc<ClusterMap>, Error> {
+        self.latest_map_within(self.map_behind(known, patience).await?, patience).await
+    }
+
     /// Stages empty tables with these names, definitions and learning rates. That ends any other restore of one of them.
     /// But if one has staged a table with the name `shared`, this joins that restore instead. `known` is any map of the cluster.
     /// Each definition is [fitted](TableSpec::fitted_to) to that of the table which it is to replace.
@@ -84,7 +89,7 @@ impl Admin {
         shared: Option<&str>,
         patience: Duration,
     ) -> Result<Staged<'_>, Error> {
-        let map = self.latest_map_within(self.map_behind(&known, patience).await?, patience).await?;
+        let map = self.whole_map(&known, patience).await?;
         let routes = routes(&map)?;
         let histories = self.histories(routes.clone(), patience).await?;
         let (key, deadline) = (embedps_net::random(), Instant::now() + patience);

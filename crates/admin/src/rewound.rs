@@ -2,6 +2,9 @@
 //!
 //! Such a name has been forgotten, or its table replaced, so its batch numbers may now stand for other data. A loaded shard that took
 //! the snapshot's position would skip those batches, and acknowledge them. So there the position becomes unknown, which stops the writer.
+//!
+//! A restore under a prefix renames the writers. A loaded shard would have no position for the new names, and apply their batches
+//! again from 0. So those are stopped too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,9 +19,13 @@ use crate::patience::MAX_SILENCE;
 use crate::scan::writer_page;
 use crate::{Admin, Backup, Error, Io, Owner, Restart, Survey, ask_every_shard};
 
-/// The names of those writers, each with a table.
 #[derive(Default)]
-pub(crate) struct Rewound(BTreeSet<(Arc<str>, TableId)>);
+pub(crate) struct Rewound {
+    /// The names of those writers, each with a table.
+    stopped: BTreeSet<(Arc<str>, TableId)>,
+    /// The tables whose writers may have been renamed, and that no shard can tell of. Every writer without a position is stopped there.
+    unlisted: BTreeSet<TableId>,
+}
 
 impl Rewound {
     /// Goes by the map's tombstones, and asks the shards that serve. One may have lost pushes in a `recover` of its own, so a position counts only if none has kept it.
@@ -33,7 +40,7 @@ impl Rewound {
     ) -> Result<Self, Error> {
         let survey = Survey::take_from(io, map.clone(), Op::Inspect).await;
         let groups = groups(&survey.map, &survey.reports);
-        let mut is_kept = BTreeMap::new();
+        let (mut is_kept, mut present) = (BTreeMap::new(), BTreeSet::new());
         let sound = settled.shard_ids().filter(|shard| lost.iter().all(|it| it.shard != *shard));
         let by_turn: BTreeSet<_> =
             sound.map(|shard| (!groups.get(&shard).is_some_and(Group::is_fresh), shard)).collect();
@@ -43,6 +50,7 @@ impl Rewound {
                 continue;
             }
             let (mut now, births) = writers(io, routes(&survey.map)?, shard, MAX_SILENCE).await?;
+            present.extend(positions(now.clone()).into_keys());
             if let Some(index) = backup.cut(settled, shard) {
                 // A name that was taken anew may well have passed its old position.
                 for (writer, _) in now.iter_mut().zip(births).filter(|(_, born)| *born > index) {
@@ -55,29 +63,48 @@ impl Rewound {
                 *is_kept.entry(key).or_insert(false) |= has_kept;
             }
         }
+        let told = BTreeSet::from_iter(is_kept.keys().map(|(_, table)| *table));
         let (forgotten_at, version) = (survey.map.tombstones.forgotten_at(), backup.tables_version(settled));
+        let mut held = BTreeSet::new();
         for Restart { shard, .. } in lost {
-            let loaded = positions(backup.writers(settled, tables, *shard)).into_keys();
-            // A restore may have brought a position back on purpose, but nothing tells whether it was of this snapshot.
-            let void = loaded.filter(|(name, _)| forgotten_at(name) > version);
-            is_kept.extend(void.map(|key| (key, false)));
+            held.extend(positions(backup.writers(settled, tables, *shard)).into_keys());
         }
-        Ok(Self(is_kept.into_iter().filter(|(_, is_kept)| !is_kept).map(|(key, _)| key).collect()))
+        // A restore may have brought a position back on purpose, but nothing tells whether it was of this snapshot.
+        is_kept.extend(
+            held.iter().filter(|(name, _)| forgotten_at(name) > version).map(|key| (key.clone(), false)),
+        );
+        let mut stopped =
+            BTreeSet::from_iter(is_kept.into_iter().filter(|(_, is_kept)| !is_kept).map(|(key, _)| key));
+        let renamed = Vec::from_iter(present.into_iter().filter(|(name, table)| {
+            let mut endings = name.char_indices().skip(1).map(|(at, _)| Arc::from(&name[at..]));
+            !held.contains(&(name.clone(), *table)) && endings.any(|old| stopped.contains(&(old, *table)))
+        }));
+        stopped.extend(renamed);
+        let mut unlisted = backup.restored_under_other_names(settled, tables);
+        unlisted.retain(|id| !told.contains(id) && held.iter().any(|(_, table)| table == id));
+        Ok(Self { stopped, unlisted })
     }
 
     /// Makes their positions unknown.
-    pub(crate) fn stop(&self, writers: &mut [WriterState]) {
-        for WriterState { name, positions, .. } in writers {
-            let rewound = positions.iter_mut().filter(|(table, _)| self.0.contains(&(name.clone(), *table)));
-            rewound.for_each(|(_, position)| *position = Batch::UNKNOWN_POSITION);
+    pub(crate) fn stop(&self, writers: &mut Vec<WriterState>) {
+        for WriterState { name, positions, .. } in writers.iter_mut() {
+            positions.retain(|(table, _)| !self.stopped.contains(&(name.clone(), *table)));
         }
+        writers.retain(|writer| !writer.positions.is_empty());
+        writers.extend(self.stopped.iter().map(|(name, table)| WriterState {
+            name: name.clone(),
+            holder: None,
+            positions: vec![(*table, Batch::UNKNOWN_POSITION)],
+        }));
+        writers.extend(self.unlisted.iter().map(|table| WriterState::unlisted(&[*table].into())));
     }
 
     /// For the operator, if there are any.
     pub(crate) fn text(&self) -> Option<String> {
-        let names: BTreeSet<_> = self.0.iter().map(|(name, _)| name).collect();
+        let unlisted = self.unlisted.first().map(|_| WriterState::UNLISTED);
+        let names: BTreeSet<_> = self.stopped.iter().map(|(name, _)| &**name).chain(unlisted).collect();
         Some(format!(
-            "writers that have been forgotten or set back since the snapshot cannot push until forget_writer() is called \
+            "writers that have been forgotten, renamed or set back since the snapshot cannot push until forget_writer() is called \
              for them: {:?}, and {} more",
             names.first()?,
             names.len() - 1
@@ -103,7 +130,7 @@ impl Admin {
             ))
         };
         let mut cloned = ask_every_shard(known, list).await?.into_iter().flat_map(|(_, names)| names);
-        let map = self.latest_map_within(self.map_behind(known, patience).await?, patience).await?;
+        let map = self.whole_map(known, patience).await?;
         let (forgotten_at, has_source) = (map.tombstones.forgotten_at(), !map.tables.has_dropped(source));
         // The shards forget a name before the catalog has its tombstone.
         let revived =

@@ -174,9 +174,13 @@ pub(crate) async fn recover(args: args::Recover) -> Outcome {
         if !args.yes {
             confirm()?;
         }
-        Recovery::new(&admin)
-            .carry_out(&plan, &options, snapshot.as_ref().map(|it| it as _), args.timeout, tell)
-            .await?;
+        let recovery = Recovery::new(&admin);
+        let work =
+            recovery.carry_out(&plan, &options, snapshot.as_ref().map(|it| it as _), args.timeout, tell);
+        match &snapshot {
+            Some(snapshot) => snapshot.while_held(work).await.map_err(unchanged)??,
+            None => work.await?,
+        };
         show(
             "They serve pulls again. Pushes and changes to tables wait until a majority of the replicas are rebuilt; \
              `embedps status` shows how far that is. Pulls wait too where a majority survived without the last pushes.\n",

@@ -22,9 +22,29 @@ struct Metrics(Arc<Mutex<Readings>>);
 #[derive(Clone, Copy, Default)]
 struct Readings {
     /// Of the newest complete snapshot.
-    time: Option<SystemTime>,
+    cut: Option<Cut>,
     bytes: u64,
+    left_out: usize,
     failures: u64,
+}
+
+/// A moment by both clocks, since the wall clock can be set back, and the other stops while the machine sleeps.
+#[derive(Clone, Copy)]
+struct Cut {
+    time: SystemTime,
+    noted: Instant,
+    age_when_noted: Duration,
+}
+
+impl Cut {
+    /// There is no telling the age of one that the clock has yet to reach.
+    fn at(time: SystemTime) -> Option<Self> {
+        Some(Self { time, noted: Instant::now(), age_when_noted: time.elapsed().ok()? })
+    }
+
+    fn age(self) -> Duration {
+        self.time.elapsed().unwrap_or_default().max(self.age_when_noted + self.noted.elapsed())
+    }
 }
 
 /// With a period it ends only if the first snapshot fails, which is the sign of a mistake. Any part but 0 leaves that judgement, the
@@ -40,8 +60,9 @@ pub(crate) async fn run(
     let (metrics, leads) = (Metrics::default(), job.part.is_first());
     let (shown, period) = (metrics.clone(), schedule.period.filter(|_| leads));
     if http.is_some() {
-        metrics.lock().time = series.last_time().await.unwrap_or(None);
+        // A storage that fails must not keep the metrics from showing it.
         serve_metrics(http, move || shown.text(period)).await?;
+        metrics.lock().cut = series.last_time().await.unwrap_or(None).and_then(Cut::at);
     }
     if let Some(period) = period.filter(|_| takes_all) {
         await_first_table(job, period.min(TABLE_WATCH_PERIOD), &metrics).await?;
@@ -49,7 +70,7 @@ pub(crate) async fn run(
     let take = async || {
         let (began, taken) =
             (Instant::now(), series.take(&notes, |it| tell(&format!("WARNING: {it}"))).await);
-        metrics.note(taken.as_ref().ok());
+        metrics.note(began, taken.as_ref().ok());
         (began, taken.is_ok(), taken.and_then(|it| it.said).map_err(|error| format!("{error:#}")))
     };
     let (mut began, mut is_written, mut result) = take().await;
@@ -68,7 +89,7 @@ pub(crate) async fn run(
 async fn await_first_table(job: &Job<'_>, pause: Duration, metrics: &Metrics) -> Outcome {
     let mut notice = Some("There is no table yet. The first snapshot waits for one.");
     while job.client.tables(job.patience).await?.is_empty() {
-        metrics.lock().time = Some(SystemTime::now());
+        metrics.lock().cut = Cut::at(SystemTime::now());
         notice.take().into_iter().for_each(tell);
         tokio::time::sleep(pause).await;
     }
@@ -80,24 +101,30 @@ impl Metrics {
         self.0.lock().expect("nothing panics under this lock")
     }
 
-    fn note(&self, taken: Option<&Taken>) {
+    fn note(&self, began: Instant, taken: Option<&Taken>) {
         let mut readings = self.lock();
         readings.failures += u64::from(taken.is_none_or(|it| it.said.is_err()));
-        if let Some(Taken { time, bytes, .. }) = taken {
-            (readings.time, readings.bytes) = (Some(*time), *bytes);
+        if let Some(&Taken { time, bytes, left_out, .. }) = taken {
+            let cut = Cut::at(time).unwrap_or(Cut { time, noted: began, age_when_noted: Duration::ZERO });
+            (readings.cut, readings.bytes, readings.left_out) = (Some(cut), bytes, left_out);
         }
     }
 
     /// The age is worked out now, so it grows even if a round is stuck.
     fn text(&self, period: Option<Duration>) -> String {
-        let (Readings { time, bytes, failures }, mut registry) =
+        let (Readings { cut, bytes, left_out, failures }, mut registry) =
             (*self.lock(), Registry::with_prefix("embedps_backup"));
         if let Some(period) = period {
-            let age_s = time.map_or(f64::INFINITY, |it| it.elapsed().unwrap_or_default().as_secs_f64());
+            let age_s = cut.map_or(f64::INFINITY, |it| it.age().as_secs_f64());
             for (name, help, value) in [
                 ("age_seconds", "Since the cut of the newest complete snapshot", age_s),
                 ("period_seconds", "How often a snapshot is to be taken", period.as_secs_f64()),
                 ("bytes", "Of the files of rows that the last snapshot wrote", bytes as f64),
+                (
+                    "tables_left_out",
+                    "Of the last snapshot, since they went while it was written",
+                    left_out as f64,
+                ),
             ] {
                 let gauge = Gauge::<f64, AtomicU64>::default();
                 gauge.set(value);

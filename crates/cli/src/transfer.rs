@@ -9,7 +9,7 @@ use embedps_admin::MIN_PATIENCE;
 use embedps_client::{Client, Config};
 use embedps_export::{
     ColumnNames, ImportOptions, Job, Moment, NOTHING_RESTORED, Notes, Part, RestoreOptions, Restored,
-    Schedule,
+    Schedule, Written,
 };
 use embedps_protocol::{Address, Prefix};
 
@@ -114,6 +114,9 @@ pub(crate) struct Restore {
     /// Put this before the name of each table and writer, and leave the tables that the rows were taken from alone
     #[arg(long)]
     prefix: Option<Prefix>,
+    /// Replace the tables that have the prefixed names, even if they have rows
+    #[arg(long, requires = "prefix")]
+    replace: bool,
     /// If the location holds a series, take its newest snapshot at or before this time, such as 2030-01-31T14:05:00Z. A time
     /// without a zone is this machine's [default: its newest]
     #[arg(long, value_name = "TIME", value_parser = embedps_export::parse_time)]
@@ -189,12 +192,20 @@ pub(crate) async fn snapshot(
         tell("The cut is taken.");
         Ok(())
     };
-    transfer.run(share.part, async |job| embedps_export::snapshot(job, moment, on_cut).await).await
+    let report = |written: Written| {
+        written.warning().iter().for_each(|warning| tell(&format!("WARNING: {warning}")));
+        written.said
+    };
+    transfer
+        .run(share.part, async |job| embedps_export::snapshot(job, moment, on_cut).await.map(report))
+        .await
 }
 
-pub(crate) async fn restore(Restore { share, drop_first, transfer, tables, prefix, at }: Restore) -> Outcome {
+pub(crate) async fn restore(
+    Restore { share, drop_first, transfer, tables, prefix, replace, at }: Restore,
+) -> Outcome {
     let prefix = prefix.map(|it| it.to_string()).unwrap_or_default();
-    let options = RestoreOptions { tables, drop_first, prefix, at, ..RestoreOptions::default() };
+    let options = RestoreOptions { tables, drop_first, prefix, replace, at, ..RestoreOptions::default() };
     let given = transfer.location.clone();
     let report = |Restored { metadata, location, tables, rows, warnings }| {
         if location != given {

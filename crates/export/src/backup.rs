@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::{Backup, SnapshotCuts};
 use embedps_protocol::{ClusterMap, FillContent, HashRange, Level, ShardId, WriterState};
 use embedps_table::batch::{Action, sparing_header};
-use embedps_table::{Aspects, Conversion, Table, TableSet, TableSpec};
+use embedps_table::{Aspects, Conversion, Table, TableId, TableSet, TableSpec};
 use futures_util::stream::{self, LocalBoxStream};
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tokio::sync::mpsc;
@@ -22,6 +22,8 @@ use crate::finished::Finished;
 use crate::load::Source;
 use crate::pairing::Pairing;
 use crate::reader::ColumnNames;
+use crate::series::{Hold, open_named};
+use crate::staging::beside;
 use crate::subject::Described;
 
 /// Of the memory that one parcel's rows take on their node. Even the smallest node has that to spare.
@@ -50,7 +52,15 @@ impl SnapshotBackup {
         same_tables: Vec<String>,
         patience: Duration,
     ) -> Result<Self> {
-        Ok(Self { snapshot: Finished::open(location, patience).await?, may_lack_tables, same_tables })
+        Ok(Self { snapshot: open_named(location, patience).await?, may_lack_tables, same_tables })
+    }
+
+    /// Keeps its schedule from deleting it during the work. If that has come first, the work is not begun.
+    pub async fn while_held<T>(&self, work: impl Future<Output = T>) -> Result<T> {
+        let hold = Hold::take(&self.snapshot.folder).await?;
+        let done = beside(work, hold.keep()).await;
+        hold.release().await;
+        Ok(done)
     }
 
     /// Where its shards came from.
@@ -157,6 +167,16 @@ impl Backup for SnapshotBackup {
         let tables = Vec::from_iter(self.pair(map, tables).filter_map(as_held));
         let dealer = self.snapshot.dealer(map.cluster, tables.iter().map(|table| &*table.name));
         map.ranges.of(shard).map_or(Vec::new(), |range| dealer.deal(range, &tables))
+    }
+
+    fn restored_under_other_names(&self, map: &ClusterMap, tables: &TableSet) -> BTreeSet<TableId> {
+        let own = BTreeSet::from_iter(Ticket::tables_in(&self.snapshot.parts[0].source));
+        let is_own = |id| self.snapshot.is_of(map.cluster) && own.contains(&id);
+        let is_restored = |id| map.loads.get(&id).is_some_and(|load| load.restored_as.is_some());
+        let pairs = self.pair(map, tables).filter_map(|(table, held)| Some((table.id, &held?.table)));
+        let renamed =
+            pairs.filter(|(id, held)| !is_own(*id) && is_restored(*id) && !map.was_restored_as(*id, held));
+        renamed.map(|(id, _)| id).collect()
     }
 
     fn cut(&self, map: &ClusterMap, shard: ShardId) -> Option<u64> {

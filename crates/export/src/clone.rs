@@ -78,7 +78,7 @@ pub async fn clone_table(job: &Job<'_>, source: &Table, target: Target) -> Resul
             rows: &|_| expected_rows,
             lowers_capacity,
             evicted: 0.into(),
-            has_dropped: false.into(),
+            has_dropped: &false.into(),
         };
         let (mut tables, warnings) = staging.run(vec![(name.clone(), spec, rate)], &cloning).await?;
         Ok(Cloned {

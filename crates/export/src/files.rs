@@ -1,6 +1,6 @@
 //! Reads one shard's rows of some tables, and drafts them as files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -13,8 +13,9 @@ use tokio::task::spawn_blocking;
 
 use crate::columns::{Columns, Schema, Widths, encode};
 use crate::delta::Digest;
-use crate::manifest::{COUNTS_ENDING, HIDDEN, Listed};
+use crate::manifest::{COUNTS_ENDING, HIDDEN, Listed, check_sum};
 use crate::publish::Publisher;
+use crate::reader::{ColumnNames, Reader};
 use crate::subject::Sequence;
 
 /// A file ends once it has this many bytes of rows.
@@ -98,6 +99,35 @@ impl Files<'_> {
         });
         // The next file is read while one is written. The sooner rows are read, the fewer a snapshot has to put aside.
         files.buffered(2).try_concat().await
+    }
+
+    /// Drafts those of these shared files anew that have rows of the tables at the positions `gone`.
+    pub(crate) async fn without(&self, files: Vec<Listed>, gone: &BTreeSet<usize>) -> Result<Vec<Listed>> {
+        let mut kept = Vec::new();
+        for listed in files {
+            let has_gone = |[first, last]: [usize; 2]| gone.range(first..=last).next().is_some();
+            if listed.has_counts() || !listed.tables.is_some_and(has_gone) {
+                kept.push(listed);
+                continue;
+            }
+            let name = listed.name.replacen(&self.prefix, &format!("{}other-", self.prefix), 1);
+            let shapes = Vec::from_iter(self.tables.iter().map(|it| (Widths::whole(&it.spec), usize::MAX)));
+            let (mut file, gone) = (self.publisher.take_draft(&listed).await?, gone.clone());
+            let read = move || {
+                check_sum(&listed.name, &mut file, &listed.sha256)?;
+                let mut runs = Runs::new();
+                Reader::open(file)?.read_tables(&ColumnNames::default(), None, &shapes, |nth, chunk| {
+                    runs.extend((!gone.contains(&nth)).then_some((nth, chunk)));
+                    Ok(())
+                })?;
+                anyhow::Ok(runs)
+            };
+            let runs = spawn_blocking(read).await??;
+            if !runs.is_empty() {
+                kept.push(self.write(name, runs, self.schema).await?.0);
+            }
+        }
+        Ok(kept)
     }
 
     async fn write(&self, name: String, mut runs: Runs, schema: Schema) -> Result<Drafted> {

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use embedps_protocol::{ClusterId, HashRange, ShardId, WorkerMap};
@@ -12,7 +11,7 @@ use crate::chain::Chain;
 use crate::cut::Ticket;
 use crate::folder::Folder;
 use crate::load::Source;
-use crate::manifest::{Listed, Manifest};
+use crate::manifest::{Listed, Manifest, are_all_parts_in};
 use crate::positions::{Dealer, ShardPositions};
 use crate::shard_range::ShardRange;
 use crate::subject::{Described, Snapshot};
@@ -26,10 +25,6 @@ pub(crate) struct Finished {
 }
 
 impl Finished {
-    pub(crate) async fn open(location: &str, patience: Duration) -> Result<Self> {
-        Self::with_chain(Folder::open(location, patience)?).await
-    }
-
     pub(crate) async fn with_chain(folder: Folder) -> Result<Self> {
         Self::alone(folder).await?.chained().await
     }
@@ -38,6 +33,12 @@ impl Finished {
     pub(crate) async fn alone(folder: Folder) -> Result<Self> {
         let present = folder.list().await?;
         Self::listed(folder, &present).await
+    }
+
+    /// As [`Self::alone`], or `None` if a part is missing.
+    pub(crate) async fn if_finished(folder: Folder) -> Result<Option<Self>> {
+        let present = folder.list().await?;
+        if are_all_parts_in(&present) { Self::listed(folder, &present).await.map(Some) } else { Ok(None) }
     }
 
     /// Opens the snapshots that it builds on.
@@ -227,6 +228,8 @@ impl Finished {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use embedps_table::{Init, Optimizer, TableSpec};
 
     use super::*;
@@ -256,7 +259,7 @@ mod tests {
             let manifest = Manifest::new("source".into(), about, part, Vec::new());
             folder.create(&part.manifest_name(), manifest.encode().unwrap()).await.unwrap();
         }
-        Finished::open(&folder.location, Duration::ZERO).await.is_ok()
+        Finished::alone(folder).await.is_ok()
     }
 
     #[tokio::test]

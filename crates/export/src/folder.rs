@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -167,10 +167,15 @@ impl Folder {
     }
 
     pub(crate) async fn has(&self, name: &str) -> Result<bool> {
+        Ok(self.modified(name).await?.is_some())
+    }
+
+    /// When the file was written, by the storage's clock, if it is there.
+    pub(crate) async fn modified(&self, name: &str) -> Result<Option<SystemTime>> {
         let path = self.child(name)?;
         match self.backoff().run(|| self.store.head(&path)).await {
-            Ok(_) => Ok(true),
-            Err(Error::NotFound { .. }) => Ok(false),
+            Ok(file) => Ok(Some(file.last_modified.into())),
+            Err(Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(error).with_context(|| format!("cannot look for {name} in {}", self.location)),
         }
     }

@@ -166,7 +166,7 @@ impl WholeExport<'_> {
             rows: &|_| self.rows,
             lowers_capacity: false,
             evicted: 0.into(),
-            has_dropped: false.into(),
+            has_dropped: &false.into(),
         };
         // Its future is large, and most imports never need it.
         Box::pin(staging.run(vec![table], self)).await.map(drop)

@@ -96,7 +96,7 @@ pub(crate) async fn run_part(
         sleep(MAX_STALENESS).await;
         ledger.own.set(ledger.read().await?[job.part.index as usize]);
         beside(ledger.take_steps(staging, &staged, &tables, filler, &mut warnings), ledger.pulse()).await?;
-        warnings.extend(staging.review(&staged, &tables).await?);
+        warnings.extend(staging.review(&staged, &tables, filler).await?);
         anyhow::Ok(staged.drop_table(table.id).await?)
     };
     let loaded = beside(loading, staged.keep()).await;
@@ -159,7 +159,7 @@ impl Ledger<'_> {
         if let Some(fit) = fit {
             if drops_first {
                 self.await_parts(all, Step::Checked).await?;
-                staging.drop_old(staged).await?;
+                staging.drop_old(staged, tables, filler).await?;
             }
             *warnings = staging.set_positions(staged, tables, fit).await?;
             self.reach(Step::Prepared).await?;

@@ -56,5 +56,5 @@ pub use self::reader::ColumnNames;
 pub use self::restore::{NOTHING_RESTORED, RestoreOptions, Restored, restore, snapshot_notes};
 pub use self::scan::{Scanned, scan};
 pub use self::series::{Schedule, Series, Taken, parse_time};
-pub use self::snapshot::{Moment, snapshot};
+pub use self::snapshot::{Moment, Written, snapshot};
 pub use self::store::Store;

@@ -7,6 +7,7 @@
 //! A manifest is created only if the folder's [claim](crate::claim) allows it, and a listing shows all its files.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
@@ -63,6 +64,12 @@ impl<'a> Publisher<'a> {
         self.folder.create(&self.draft_name(file), bytes).await.map(drop)
     }
 
+    /// Opens a draft that is not to be published, and deletes it.
+    pub(crate) async fn take_draft(&self, file: &Listed) -> Result<File> {
+        let draft = self.folder.read(&self.draft_name(file)).await?;
+        self.folder.delete(&self.draft_name(file)).await.map(|()| draft)
+    }
+
     /// Makes the drafts of this manifest the part. If that or the drafting has failed, it deletes them.
     pub(crate) async fn publish<T: Subject>(
         &self,
@@ -83,6 +90,7 @@ impl<'a> Publisher<'a> {
                 return Err(if is_beaten { self.defeat::<T>() } else { error });
             }
         };
+        embedps_net::failpoints::reach("snapshot: its files are in place");
         // After an error the manifest may be there and not durable, so its files stay, and the run has failed.
         folder.create(&part.manifest_name(), ours.encode()?).await?;
         ensure!(self.tidy().await? == ours, self.defeat::<T>());

@@ -2,6 +2,7 @@
 //!
 //! Until that change nothing that a client can see is touched, so whatever fails before it has changed nothing.
 
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -19,9 +20,9 @@ use crate::ledger::run_part;
 use crate::load::{Source, Targets};
 use crate::notes::Notes;
 use crate::reader::ColumnNames;
-use crate::series::open_chosen;
-use crate::snapshot::MAX_SEPARATE_TABLES;
-use crate::staging::{Filler, Staging};
+use crate::series::{open_chosen, open_named};
+use crate::snapshot::{MAX_SEPARATE_TABLES, Written};
+use crate::staging::{Filler, Staging, beside};
 use crate::subject::Described;
 
 /// How the error of a restore that has changed nothing begins, also if it could not connect.
@@ -39,7 +40,7 @@ pub struct Restored {
     pub tables: Vec<Table>,
     /// In all tables.
     pub rows: u64,
-    /// One for each writer that cannot go on.
+    /// About writers that cannot go on, and tables that are not as the caller may expect.
     pub warnings: Vec<String>,
 }
 
@@ -58,11 +59,18 @@ pub struct RestoreOptions {
     pub drop_first: bool,
     /// It goes before the name of each table and writer. The tables that the rows were taken from then stay as they are.
     pub prefix: String,
+    /// Whether a table that has one of the prefixed names is replaced even if it has rows.
+    pub replace: bool,
     /// If the location holds a series, the newest snapshot is taken that is no later than this.
     pub at: Option<SystemTime>,
 }
 
 impl RestoreOptions {
+    /// Whether it replaces only empty tables. With a prefix, the caller has not named the tables that are in the way.
+    fn spares_rows(&self) -> bool {
+        !self.prefix.is_empty() && !self.replace
+    }
+
     /// What a table of the snapshot is to be called.
     fn name_of(&self, held: &Described) -> String {
         format!("{}{}", self.prefix, held.table)
@@ -104,6 +112,8 @@ struct Restoring<'a> {
     options: &'a RestoreOptions,
     /// The cluster's tables when the restore began.
     before: &'a TableSet,
+    /// The tables in the way that were last found to be empty.
+    empty: RefCell<BTreeSet<TableId>>,
 }
 
 /// Replaces tables. The job's client must have no other work. One of several parts loads its share, and waits for the others.
@@ -111,14 +121,30 @@ pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored
     job.client.tables(job.patience).await.context(NOTHING_RESTORED)?;
     let before = job.client.map();
     options.check_origins(&before.tables).context(NOTHING_RESTORED)?;
-    let snapshot =
-        &open_chosen(job, options.at, options.tables.as_deref()).await.context(NOTHING_RESTORED)?;
+    let (snapshot, hold) =
+        open_chosen(job, options.at, options.tables.as_deref()).await.context(NOTHING_RESTORED)?;
+    let has_dropped = Cell::new(false);
+    let restored = beside(Box::pin(load(job, options, &snapshot, &before, &has_dropped)), hold.keep()).await;
+    // Once the old tables are dropped, the snapshot must be there for the next try.
+    if restored.is_ok() || !has_dropped.get() {
+        hold.release().await;
+    }
+    restored
+}
+
+async fn load(
+    job: &Job<'_>,
+    options: &RestoreOptions,
+    snapshot: &Finished,
+    before: &WorkerMap,
+    has_dropped: &Cell<bool>,
+) -> Result<Restored> {
     let chosen = choose_tables(snapshot.whole_tables().collect(), options.tables.as_deref())
         .context(NOTHING_RESTORED)?;
     let objects =
         before.tables.visible().filter_map(|table| Some((table, *options.objects.get(&table.name)?)));
-    snapshot.check_identities(&before, objects).context(NOTHING_RESTORED)?;
-    options.check_prefix(snapshot, &chosen, &before).context(NOTHING_RESTORED)?;
+    snapshot.check_identities(before, objects).context(NOTHING_RESTORED)?;
+    options.check_prefix(snapshot, &chosen, before).context(NOTHING_RESTORED)?;
     let (prefix, counts) = (&*options.prefix, snapshot.count_rows());
     let rows =
         |table: &Table| table.name.strip_prefix(prefix).and_then(|it| counts.get(it)).copied().unwrap_or(0);
@@ -129,24 +155,27 @@ pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored
     let staging = Staging {
         job,
         purpose: Purpose::Restore,
-        is_own: prefix.is_empty() && snapshot.had_room_in(&before),
+        is_own: prefix.is_empty() && snapshot.had_room_in(before),
         positions: &snapshot.dealer_of(before.cluster, positions),
         rows: &rows,
         lowers_capacity: false,
         evicted: 0.into(),
-        has_dropped: false.into(),
+        has_dropped,
     };
     let tables = chosen.iter().map(|it| (options.name_of(it), it.definition, it.rate())).collect();
-    let (restoring, first) =
-        (Restoring { job, snapshot, options, before: &before.tables }, &snapshot.parts[0]);
+    let restoring = Restoring { job, snapshot, options, before: &before.tables, empty: RefCell::default() };
+    let (names, first) = (Vec::from_iter(chosen.iter().map(|it| options.name_of(it))), &snapshot.parts[0]);
+    restoring.find_empty(|table| names.contains(&table.name)).await.context(NOTHING_RESTORED)?;
     let (tables, mut warnings) = if job.part == Part::WHOLE {
         staging.run(tables, &restoring).await?
     } else {
-        let names = Vec::from_iter(chosen.iter().map(|it| options.name_of(it)));
         let subject = (&first.source, first.part.count, names, options.drop_first);
         run_part(&staging, tables, &serde_json::to_string(&(subject, &first.files))?, &restoring).await?
     };
     warnings.extend(tables.iter().filter_map(|new| undone_alteration(before.tables.named(&new.name)?, new)));
+    if options.tables.is_none() {
+        warnings.extend(Written::new(&snapshot.folder.location, job.part, &snapshot.parts).warning());
+    }
     Ok(Restored {
         metadata: first.about.notes.metadata.clone(),
         location: snapshot.folder.location.clone(),
@@ -157,6 +186,36 @@ pub async fn restore(job: &Job<'_>, options: &RestoreOptions) -> Result<Restored
 }
 
 impl Restoring<'_> {
+    /// Fails if a table is in the way, and has rows that are to be spared.
+    async fn find_empty(&self, is_in_the_way: impl Fn(&Table) -> bool) -> Result<()> {
+        if !self.options.spares_rows() {
+            return Ok(());
+        }
+        for table in self.job.client.tables(self.job.patience).await?.iter().filter(|it| is_in_the_way(it)) {
+            ensure!(self.job.usage(table).await?.rows == 0, name_is_taken(table));
+            self.empty.borrow_mut().insert(table.id);
+        }
+        Ok(())
+    }
+
+    /// Fails if a table has been renamed into the way of these, or if one of the caller's objects has been renamed at all.
+    /// The catalog sees to the former too, but only while they are staged.
+    fn check_names(&self, now: &TableSet, tables: &[Table]) -> Result<()> {
+        let replaced =
+            BTreeMap::from_iter(tables.iter().filter_map(|it| Some((&it.name, now.named(&it.name)?))));
+        let matters = |name| replaced.contains_key(name) || self.options.objects.contains_key(name);
+        let older = self.before.visible().filter(|old| {
+            now.present(old)
+                .is_some_and(|new| new.name != old.name && (matters(&old.name) || matters(&new.name)))
+        });
+        let newer =
+            replaced.values().filter(|it| it.origin.0 > self.before.version).flat_map(|it| &it.former_names);
+        match older.map(|old| &old.name).chain(newer).next() {
+            Some(name) => bail!("table {name:?} has been renamed meanwhile"),
+            None => self.options.check_origins(now),
+        }
+    }
+
     /// Where the rows go, and this part's files in the groups that are loaded one after another.
     fn work(&self, tables: &[Table], verb: &'static str) -> (Targets, Vec<Vec<Source>>, ProgressBar) {
         let by_name = BTreeMap::from_iter(tables.iter().map(|table| (&table.name, table)));
@@ -185,21 +244,15 @@ impl Filler for Restoring<'_> {
         self.options.drop_first
     }
 
-    /// Fails if a table has been renamed into the way of these, or if one of the caller's objects has been renamed at all.
-    /// The catalog sees to the former too, but only while they are staged.
-    fn check_names(&self, now: &TableSet, tables: &[Table]) -> Result<()> {
-        let replaced =
-            BTreeMap::from_iter(tables.iter().filter_map(|it| Some((&it.name, now.named(&it.name)?))));
-        let matters = |name| replaced.contains_key(name) || self.options.objects.contains_key(name);
-        let older = self.before.visible().filter(|old| {
-            now.present(old)
-                .is_some_and(|new| new.name != old.name && (matters(&old.name) || matters(&new.name)))
-        });
-        let newer =
-            replaced.values().filter(|it| it.origin.0 > self.before.version).flat_map(|it| &it.former_names);
-        match older.map(|old| &old.name).chain(newer).next() {
-            Some(name) => bail!("table {name:?} has been renamed meanwhile"),
-            None => self.options.check_origins(now),
+    async fn look_at_replaced(&self, tables: &[Table]) -> Result<()> {
+        self.find_empty(|old| tables.iter().any(|new| new.name == old.name && new.id != old.id)).await
+    }
+
+    fn check_replaced(&self, now: &TableSet, tables: &[Table]) -> Result<()> {
+        let mut replaced = tables.iter().filter_map(|it| now.named(&it.name));
+        match replaced.find(|it| self.options.spares_rows() && !self.empty.borrow().contains(&it.id)) {
+            Some(table) => bail!(name_is_taken(table)),
+            None => self.check_names(now, tables),
         }
     }
 
@@ -222,6 +275,13 @@ impl Filler for Restoring<'_> {
     }
 }
 
+fn name_is_taken(Table { name, .. }: &Table) -> String {
+    format!(
+        "table {name:?} is in use, and the prefix would replace it; choose another prefix, or add --replace (replace=True) \
+         to give up its rows"
+    )
+}
+
 /// A job that restores at each start would otherwise lose a limit that an operator has added, and nobody would know.
 fn undone_alteration(old: &Table, new: &Table) -> Option<String> {
     (old.spec.is_like(&new.spec) && new.spec.with(old.spec.altered, &old.spec) != new.spec).then(|| {
@@ -234,7 +294,7 @@ pub async fn snapshot_notes(
     location: &str,
     writer: Option<&str>,
 ) -> Result<(Notes, BTreeMap<String, (TableSpec, u64)>)> {
-    let finished = Finished::open(location, MANIFEST_PATIENCE).await?;
+    let finished = open_named(location, MANIFEST_PATIENCE).await?;
     let positions = writer.map(|it| finished.positions().furthest(it)).unwrap_or_default();
     let position = |table: &str| positions.get(table).copied().unwrap_or(0);
     let tables = finished.whole_tables().map(|it| (it.table.clone(), (it.definition, position(&it.table))));

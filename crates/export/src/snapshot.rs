@@ -46,8 +46,8 @@ pub async fn snapshot(
     job: &Job<'_>,
     moment: Moment,
     on_cut: impl FnOnce(&Ticket) -> Result<()>,
-) -> Result<String> {
-    Ok(describe(job.location, job.part, &[write_part(job, moment, None, on_cut).await?]))
+) -> Result<Written> {
+    Ok(Written::new(job.location, job.part, &[write_part(job, moment, None, on_cut).await?]))
 }
 
 /// With a parent it writes only what has changed since that.
@@ -85,7 +85,7 @@ pub(crate) async fn write_part(
     let is_whole = *part == Part::WHOLE;
     let on_read = |nth: usize, to| shards[nth].1.set(if is_whole { to } else { Cursor::START });
     let writing = async {
-        let drafted = draft(job, &publisher, &ticket, &cuts, parent, on_read).await;
+        let drafted = Box::pin(draft(job, &publisher, &ticket, &cuts, parent, on_read)).await;
         let ours = publisher.publish(drafted, job.patience).await?;
         shards.iter().for_each(|(_, read_to)| read_to.set(Cursor::END));
         anyhow::Ok(ours)
@@ -94,27 +94,47 @@ pub(crate) async fn write_part(
     hold(job, ticket.key, &shards, writing).await?
 }
 
-/// Says what these parts hold.
-pub(crate) fn describe(location: &str, part: Part, parts: &[Manifest<Snapshot>]) -> String {
-    let rows = |it: &Manifest<Snapshot>| match it.about.increment {
-        Some(_) => it.about.shared_rows.iter().sum::<u64>(),
-        None => it.files.iter().map(|file| file.rows).sum(),
-    };
-    let gone =
-        BTreeSet::from_iter(parts.iter().flat_map(|it| &it.about.left_out).map(|name| format!("{name:?}")));
-    let (rows, tables) = (parts.iter().map(rows).sum::<u64>(), parts[0].about.tables.len() - gone.len());
-    let mut said = format!("Wrote a snapshot of {rows} rows in {tables} tables to {location} (part {part}).");
-    if let Some(Increment { parent, .. }) = &parts[0].about.increment {
-        let bytes = HumanBytes(parts.iter().map(Manifest::bytes).sum());
-        said += &format!(" It is incremental, with {bytes} of changes since {parent}.");
-    }
-    if !gone.is_empty() {
-        said += &format!(" Left out, since dropped meanwhile: {}.", abridge(&Vec::from_iter(gone)));
-    }
-    said
+/// What some parts of a snapshot hold.
+pub struct Written {
+    location: String,
+    /// For the user.
+    pub said: String,
+    /// The tables that were cut, and were gone before they had been read.
+    pub left_out: BTreeSet<String>,
 }
 
-/// The names of the tables that were dropped before they had been read. It fails if the snapshot cannot do without one.
+impl Written {
+    pub(crate) fn new(location: &str, part: Part, parts: &[Manifest<Snapshot>]) -> Self {
+        let rows = |it: &Manifest<Snapshot>| match it.about.increment {
+            Some(_) => it.about.shared_rows.iter().sum::<u64>(),
+            None => it.files.iter().map(|file| file.rows).sum(),
+        };
+        let left_out = BTreeSet::from_iter(parts.iter().flat_map(|it| &it.about.left_out).cloned());
+        let rows = parts.iter().map(rows).sum::<u64>();
+        let tables = parts[0].about.tables.len().saturating_sub(left_out.len());
+        let mut said =
+            format!("Wrote a snapshot of {rows} rows in {tables} tables to {location} (part {part}).");
+        if let Some(Increment { parent, .. }) = &parts[0].about.increment {
+            let bytes = HumanBytes(parts.iter().map(Manifest::bytes).sum());
+            said += &format!(" It is incremental, with {bytes} of changes since {parent}.");
+        }
+        Self { location: location.into(), said, left_out }
+    }
+
+    /// Every interface must show it, when the snapshot is written and when it is restored.
+    pub fn warning(&self) -> Option<String> {
+        let names = Vec::from_iter(self.left_out.iter().map(|name| format!("{name:?}")));
+        (!names.is_empty()).then(|| {
+            format!(
+                "the snapshot in {} lacks tables that were dropped, or restored by their team, while it was written: {}",
+                self.location,
+                abridge(&names)
+            )
+        })
+    }
+}
+
+/// The names of the tables that were gone before they had been read. It fails if the snapshot cannot do without one.
 async fn left_out(
     job: &Job<'_>,
     ticket: &Ticket,
@@ -125,13 +145,16 @@ async fn left_out(
     if gone.is_empty() {
         return Ok(Vec::new());
     }
-    job.client.tables(job.patience).await?;
-    let now = &job.client.map().tables;
+    let map = job.admin.whole_map(&job.client.map(), job.patience).await?;
     for (nth, Table { id, name, .. }) in &gone {
         let origin = ticket.catalog.as_ref().and_then(|it| it.origins.get(*nth)).unwrap_or(id);
         // A restored table is still in use, and whoever goes back to this snapshot would expect it to go back too.
-        let is_in_use = now.visible().any(|it| it.origin == *origin) || now.awaits_restore(name);
-        ensure!(!is_in_use, "table {name:?} was restored before the snapshot had read it; take another");
+        // But one team's restore must not fail the backup of the others.
+        let is_restored = map.restored_in_place_of(*origin, name).any(|heir| {
+            let team = map.loading_teams.get(&heir.id).filter(|_| ticket.has_all_tables);
+            team.is_none_or(|team| all.iter().all(|table| team.prefix_in(&table.name).is_some()))
+        });
+        ensure!(!is_restored, "table {name:?} was restored before the snapshot had read it; take another");
         ensure!(
             ticket.has_all_tables && gone.len() < all.len(),
             "table {name:?} was dropped or replaced before the snapshot had read it"
@@ -204,6 +227,13 @@ async fn draft(
     }
     let left_out = left_out(job, ticket, &all, &dropped).await?;
     files.retain(|file| file.table.as_ref().is_none_or(|name| !left_out.contains(name)));
+    // Other programs read the files of a full snapshot without its manifest.
+    if is_shared && parent.is_none() && !left_out.is_empty() {
+        let gone = BTreeSet::from_iter((0..all.len()).filter(|nth| left_out.contains(&all[*nth].name)));
+        let shared = Files { publisher, tables: &all, first: 0, schema, prefix, bar: &bar };
+        files = Box::pin(shared.without(files, &gone)).await?;
+        gone.iter().for_each(|nth| shared_rows[*nth] = 0);
+    }
     files.sort_by(|a, b| a.name.cmp(&b.name));
     let (tables, ranges) = (
         ticket.tables.iter().map(|(_, it)| it.clone()).collect(),

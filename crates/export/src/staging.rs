@@ -38,7 +38,7 @@ pub(crate) struct Staging<'a> {
     /// The rows that such a capacity has left out.
     pub(crate) evicted: Cell<u64>,
     /// Whether the tables that these replace have been dropped to make room.
-    pub(crate) has_dropped: Cell<bool>,
+    pub(crate) has_dropped: &'a Cell<bool>,
 }
 
 /// Where the rows come from.
@@ -51,8 +51,12 @@ pub(crate) trait Filler {
     async fn check(&self, _tables: &[Table]) -> Result<()> {
         Ok(())
     }
+    /// Fails if the namesakes of these tables have rows that must stay. It is asked just before they are dropped or replaced.
+    async fn look_at_replaced(&self, _tables: &[Table]) -> Result<()> {
+        Ok(())
+    }
     /// Fails unless these tables may replace their namesakes in this set.
-    fn check_names(&self, _now: &TableSet, _tables: &[Table]) -> Result<()> {
+    fn check_replaced(&self, _now: &TableSet, _tables: &[Table]) -> Result<()> {
         Ok(())
     }
     /// Assigns the rows, through this job's client. The `spared` tables are to evict none.
@@ -83,14 +87,14 @@ impl Staging<'_> {
                     self.fit(&staged, &tables, filler.may_drop_first() && !self.has_dropped.get()).await?;
                 if fit.needs_drop {
                     filler.check(&tables).await?;
-                    return self.drop_old(&staged).await.map(|()| None);
+                    return self.drop_old(&staged, &tables, filler).await.map(|()| None);
                 }
                 let warnings = self.set_positions(&staged, &tables, fit).await?;
                 filler
                     .fill(job, &tables, &self.spared(&staged, &tables))
                     .await
                     .map_err(|error| explain(purpose, error))?;
-                self.review(&staged, &tables).await.map(|more| Some([warnings, more].concat()))
+                self.review(&staged, &tables, filler).await.map(|more| Some([warnings, more].concat()))
             };
             match beside(loading, staged.keep()).await {
                 Ok(None) => wanted = tables.into_iter().map(|it| (it.name, it.spec, it.rate)).collect(),
@@ -174,7 +178,11 @@ impl Staging<'_> {
             if let Some(old) = staged.replaced().find(|old| old.name == table.name) {
                 let (mut old_rows, mut old_bytes) = (0, 0);
                 for (_, usage) in admin.usage(client.map(), old.id, *patience).await {
-                    let usage = usage?;
+                    // A table that has been dropped meanwhile counts as empty.
+                    let usage = match usage {
+                        Err(AdminError::Refused(Refusal::TableDropped(_))) => continue,
+                        other => other?,
+                    };
                     (old_rows, old_bytes) = (old_rows + usage.rows, old_bytes + usage.bytes);
                 }
                 has_old_rows |= old_rows > 0;
@@ -191,7 +199,12 @@ impl Staging<'_> {
         tables.iter().map(|table| staged.newly_reserved_bytes(table, (self.rows)(table), after_drop)).sum()
     }
 
-    pub(crate) async fn drop_old(&self, staged: &Staged<'_>) -> Result<()> {
+    pub(crate) async fn drop_old(
+        &self,
+        staged: &Staged<'_>,
+        tables: &[Table],
+        filler: &impl Filler,
+    ) -> Result<()> {
         // The files' check may have taken long, and nothing is dropped while a shard could not be loaded.
         staged.check_histories().await?;
         ensure!(
@@ -203,6 +216,7 @@ impl Staging<'_> {
         if let Some(old) = staged.replaced().find(|old| now.latest(old).name != old.name) {
             bail!("table {:?} has been renamed meanwhile, so it is not dropped; run it again", old.name);
         }
+        filler.look_at_replaced(tables).await?;
         self.has_dropped.set(true);
         staged.drop_replaced().await?;
         sleep(MEASURING_TIME).await;
@@ -255,7 +269,12 @@ impl Staging<'_> {
     }
 
     /// Fails unless the filled tables may be put in place. Returns warnings about their rows.
-    pub(crate) async fn review(&self, staged: &Staged<'_>, tables: &[Table]) -> Result<Vec<String>> {
+    pub(crate) async fn review(
+        &self,
+        staged: &Staged<'_>,
+        tables: &[Table],
+        filler: &impl Filler,
+    ) -> Result<Vec<String>> {
         let warnings = self.check_evictions(tables).await?;
         // The last rows may have filled a node, which would refuse everybody's pushes once they are in place.
         sleep(MEASURING_TIME).await;
@@ -264,6 +283,7 @@ impl Staging<'_> {
         check_room(staged, self.is_own, reserved, 0, after_drop).await?;
         staged.seal().await?;
         embedps_net::failpoints::reach("load: only the last step is left");
+        filler.look_at_replaced(tables).await?;
         Ok(warnings)
     }
 
@@ -272,7 +292,7 @@ impl Staging<'_> {
         let in_doubt = || format!("the tables may or may not be {done}; run it again");
         let tables = Vec::from_iter(staged.tables().cloned());
         let finished =
-            staged.finish(|now| filler.check_names(now, &tables).map_err(|why| why.to_string())).await;
+            staged.finish(|now| filler.check_replaced(now, &tables).map_err(|why| why.to_string())).await;
         if let Err(AdminError::Refused(Refusal::Invalid(why))) = finished {
             staged.abandon().await;
             return Err(AdminError::Invalid(why)).context(self.failed());

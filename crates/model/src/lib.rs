@@ -9,6 +9,7 @@ mod old_release;
 mod own_log;
 mod parking;
 mod probation;
+mod retention;
 mod search;
 mod sources;
 mod split;

@@ -96,6 +96,7 @@ impl Change {
     pub fn level(&self) -> Level {
         match self {
             Self::Level(level) => *level,
+            Self::StagedBy { .. } => Level::FOURTH,
             Self::Rule { .. } | Self::WriterIdForgotten { .. } => Level::THIRD,
             Self::Split(_) | Self::WriterForgotten(..) => Level::SECOND,
             Self::CreateTable(_, spec) => Level::of_specs([spec]),

@@ -23,11 +23,26 @@ impl ClusterMap {
     /// Call it after a change. `before` has the tables that were in place, in order.
     pub(crate) fn note_loads(&mut self, change: &Change, before: &[TableId]) {
         self.loads.retain(|id, _| self.tables.get(*id).is_some());
+        self.loading_teams.retain(|id, _| self.tables.get(*id).is_some());
         let Change::Restore(step) = change else { return };
         for table in self.tables.visible().filter(|it| before.binary_search(&it.id).is_err()) {
             let restored_as = matches!(step, RestoreStep::Finish { .. }).then(|| name_hash(&table.name));
             self.loads.insert(table.id, TableLoad { version: table.version, restored_as });
         }
+    }
+
+    /// The tables that a restore has put, or is about to put, in the place of a dropped one with this origin and name.
+    pub fn restored_in_place_of(&self, origin: TableId, name: &str) -> impl Iterator<Item = &Table> {
+        self.tables.tables.iter().filter(move |table| match table.staged {
+            Some(_) => table.former_names.iter().any(|former| former == name),
+            // A restore to another definition gives the table a new origin.
+            None => table.origin == origin || self.was_restored_as(table.id, name),
+        })
+    }
+
+    /// Whether a restore has put the table in place under this name.
+    pub fn was_restored_as(&self, id: TableId, name: &str) -> bool {
+        self.loads.get(&id).is_some_and(|load| load.restored_as == Some(name_hash(name)))
     }
 
     /// Those that are in place, and did not begin empty.

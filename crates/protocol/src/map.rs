@@ -57,6 +57,8 @@ pub struct ClusterMap {
     pub rulings: Rulings,
     /// Of the names that have a tombstone. Since level 3.
     pub next_writer_ids: Arc<NextWriterIds>,
+    /// Of the tables that were staged with a team's token. Since level 4.
+    pub loading_teams: BTreeMap<TableId, Team>,
 }
 
 /// One edit of the map.
@@ -106,6 +108,11 @@ pub enum Change {
         team: Team,
         name: Arc<str>,
         next_id: u64,
+    },
+    /// This team has staged the tables with this key. Since level 4.
+    StagedBy {
+        key: u64,
+        team: Team,
     },
 }
 
@@ -164,6 +171,7 @@ impl ClusterMap {
             last_decision: None,
             rulings: Rulings::default(),
             next_writer_ids: Arc::default(),
+            loading_teams: BTreeMap::new(),
             nodes: BTreeMap::new(),
             routing: Routing { seed: 0, ranges: Ranges::even(shards.len()) },
             shards,
@@ -333,6 +341,9 @@ impl ClusterMap {
                     crate::copies::unmark_strangers(&before, &mut self.tables);
                 }
                 self.follow_restore(step);
+            }
+            Change::StagedBy { key, team } => {
+                self.loading_teams.extend(self.tables.staged_by(*key).map(|table| (table.id, *team)));
             }
             Change::WriterForgotten(team, name) => self.forget_writer(*team, name, None),
             Change::WriterIdForgotten { team, name, next_id } => {

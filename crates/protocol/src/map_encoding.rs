@@ -15,7 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::tombstones::NextWriterIds;
 use crate::{
     Address, ClusterId, ClusterMap, Level, Lineage, NodeInfo, Placement, Position, Prefix, Ranges, Routing,
-    Rulings, Settings, Splitting, TableLoad, Tombstones,
+    Rulings, Settings, Splitting, TableLoad, Team, Tombstones,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -52,6 +52,7 @@ enum Addition {
     LastDecision(Position),
     Rulings(Rulings),
     NextWriterIds(Arc<NextWriterIds>),
+    LoadingTeams(BTreeMap<TableId, Team>),
 }
 
 impl Serialize for ClusterMap {
@@ -71,6 +72,7 @@ impl Serialize for ClusterMap {
             last_decision,
             rulings,
             next_writer_ids,
+            loading_teams,
             nodes,
             shards,
             routing: Routing { seed, ranges },
@@ -89,6 +91,7 @@ impl Serialize for ClusterMap {
             last_decision.map(Addition::LastDecision),
             (*rulings != Rulings::default()).then(|| Addition::Rulings(rulings.clone())),
             (!next_writer_ids.is_empty()).then(|| Addition::NextWriterIds(next_writer_ids.clone())),
+            (!loading_teams.is_empty()).then(|| Addition::LoadingTeams(loading_teams.clone())),
         ];
         let additions = Vec::from_iter(additions.into_iter().flatten());
         let encoded = Encoded {
@@ -136,6 +139,7 @@ impl<'de> Deserialize<'de> for ClusterMap {
                 Addition::LastDecision(position) => map.last_decision = Some(position),
                 Addition::Rulings(rulings) => map.rulings = rulings,
                 Addition::NextWriterIds(ids) => map.next_writer_ids = ids,
+                Addition::LoadingTeams(teams) => map.loading_teams = teams,
                 Addition::Ranges(ranges) => map.ranges = ranges,
             }
         }

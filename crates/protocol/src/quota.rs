@@ -72,17 +72,31 @@ impl ClusterMap {
         let changed = self.after(change);
         self.check_quotas(&changed, &self.table_price(self.splitting.wanted_shards))?;
         check_renames(&self.tables, &changed.tables, team)?;
-        // Otherwise the rename ends that restore. A team must not end one, since it may load others' tables too.
-        if (self.level == Level::FIRST || team != Team::UNCONFINED)
-            && !restores_crossed_by_renames(&self.tables, &changed.tables).is_empty()
-        {
-            return Err(
-                "a restore or a clone is loading a table of that name; rename it once that has ended".into(),
-            );
+        // The logs of levels 2 and 3 let such a rename pass, so there only the leader refuses it.
+        if self.level == Level::FIRST || self.level >= Level::FOURTH {
+            self.check_crossing(change, team)?;
         }
         let [before, after] = [self, &changed].map(Self::tables_and_vacated);
         check_former_names(&before, &after, change, team)?;
         check_count(&before, &after, change, team)
+    }
+
+    /// A rename to the name of a staged table ends its restore. A team must not end one, since it may load others' tables too.
+    pub fn check_crossing(&self, change: &Change, team: Team) -> Result<(), String> {
+        let Change::EditTable { id, version, edit } = change else { return Ok(()) };
+        if self.level > Level::FIRST && team == Team::UNCONFINED {
+            return Ok(());
+        }
+        // From level 2 on, the map after the change no longer has the staged tables.
+        let mut renamed = self.tables.clone();
+        drop(match self.level {
+            Level::FIRST => renamed.edit_at_first_level(*id, *version, edit).map(drop),
+            _ => renamed.edit(*id, *version, edit).map(drop),
+        });
+        if restores_crossed_by_renames(&self.tables, &renamed).is_empty() {
+            return Ok(());
+        }
+        Err("a restore or a clone is loading a table of that name; rename it once that has ended".into())
     }
 
     /// The verdict on an entry of level 1, which counts `max_rows` and `candidates` alone.

@@ -115,6 +115,7 @@ impl WorkerMapUpdate {
                 Change::Repairs { .. }
                 | Change::Level(_)
                 | Change::Quota(..)
+                | Change::StagedBy { .. }
                 | Change::WriterForgotten(..)
                 | Change::WriterIdForgotten { .. } => {}
             }

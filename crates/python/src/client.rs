@@ -561,16 +561,16 @@ impl Client {
         location: String,
         part: &str,
         choice: Choice,
-        options: (bool, String, Option<std::time::SystemTime>),
+        options: (bool, String, bool, Option<std::time::SystemTime>),
         timeout: f64,
     ) -> PyResult<Transfer> {
         let source = (location, part.parse().map_err(PyValueError::new_err)?);
-        let ((tables, objects, origins), (drop_first, prefix, at)) = (choice, options);
+        let ((tables, objects, origins), (drop_first, prefix, replace, at)) = (choice, options);
         let origins = origins.into_iter().map(|(name, origin)| (name, TableId(origin))).collect();
         Transfer::restore(
             self.client.get()?.clone(),
             source,
-            embedps_export::RestoreOptions { tables, objects, origins, drop_first, prefix, at },
+            embedps_export::RestoreOptions { tables, objects, origins, drop_first, prefix, replace, at },
             seconds(timeout),
         )
     }

@@ -24,7 +24,7 @@ use crate::table::Table;
 #[pyclass(frozen, module = "embedps._native")]
 pub(crate) struct Transfer(Local<Arc<Progress>>);
 
-type Report = (String, Vec<Table>, Vec<String>);
+type Report = (String, Vec<Table>, Vec<String>, String);
 /// The names of the tables, the metadata, and the subfolder of dense parameters.
 pub(crate) type Contents = (Option<Vec<String>>, String, Option<String>);
 /// The `tables`, `objects` and `origins` of [`RestoreOptions`].
@@ -39,7 +39,8 @@ pub(crate) enum SnapshotOf {
 
 enum Done {
     Cut(Ticket),
-    Written,
+    /// With what it lacks.
+    Written(Option<String>),
     Restored(Restored),
 }
 
@@ -84,8 +85,7 @@ impl Transfer {
             let job = Job { client: &client, admin: &admin(&client)?, location: &location, part, patience };
             let on_cut =
                 |ticket: &Ticket| check_origins(ticket, &meant).map(|()| _ = progress.is_cut.set(()));
-            embedps_export::snapshot(&job, moment, on_cut).await?;
-            Ok(Done::Written)
+            Ok(Done::Written(embedps_export::snapshot(&job, moment, on_cut).await?.warning()))
         })
     }
 
@@ -199,12 +199,25 @@ impl Transfer {
         Ok(ticket.to_string())
     }
 
-    /// Waits for a restore's metadata, tables and warnings.
+    /// Waits for a snapshot, and returns the warning about the tables that it lacks.
+    fn written(&self, py: Python) -> PyResult<Option<String>> {
+        let Done::Written(warning) = self.outcome(py)? else {
+            return Err(PyValueError::new_err("it is no snapshot"));
+        };
+        Ok(warning.clone())
+    }
+
+    /// Waits for a restore's metadata, tables and warnings, and the location of its snapshot.
     fn restored(&self, py: Python) -> PyResult<Report> {
         let Done::Restored(it) = self.outcome(py)? else {
             return Err(PyValueError::new_err("it is no restore"));
         };
-        Ok((it.metadata.clone(), it.tables.iter().cloned().map(Table).collect(), it.warnings.clone()))
+        Ok((
+            it.metadata.clone(),
+            it.tables.iter().cloned().map(Table).collect(),
+            it.warnings.clone(),
+            it.location.clone(),
+        ))
     }
 }
 

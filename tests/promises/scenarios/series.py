@@ -75,7 +75,8 @@ class Series:
 
     def restore(self, backup: Backup) -> None:
         """The usual tables are judged as a snapshot that was taken while that command ran."""
-        run, words = self.run, ["restore", self.path, "--prefix=old.", f"--at={backup.at.isoformat()}"]
+        run, words = self.run, ["restore", self.path, "--prefix=old.", "--replace"]
+        words.append(f"--at={backup.at.isoformat()}")
         command = subprocess.Popen(
             [CURRENT.program, *words, "--address", run.cluster.seeds], stdout=subprocess.PIPE, text=True
         )

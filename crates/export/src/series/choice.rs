@@ -1,19 +1,27 @@
-//! The times in the names of a series' snapshots, and the choice of one by them.
+//! Which snapshot a location stands for: the one that it is, or the newest of its series that has the wanted tables.
 //!
-//! That time is just after the cut. So a snapshot that is chosen for a moment holds no push that was made after it.
+//! Where two snapshots could be meant, it refuses and names both. The time in a snapshot's name is just after its cut. So one that
+//! is chosen for a moment holds no push that was made after it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use chrono::{DateTime, Local, NaiveDateTime};
+use embedps_protocol::ClusterMap;
 
+use super::holds::Hold;
+use super::markers::Marker;
 use super::names::time_of;
-use super::retention::{is_overtaken, marked_by};
+use super::order::Order;
+use crate::cut::Ticket;
 use crate::finished::Finished;
 use crate::folder::{Folder, Listing};
 use crate::job::Job;
-use crate::manifest::{are_all_parts_in, is_manifest};
+use crate::manifest::is_manifest;
+
+/// How often it chooses, if retention keeps deleting the snapshots that it looks at.
+const MAX_CHOICES: usize = 20;
 
 /// As in RFC 3339, or in the name of a snapshot's folder. Without a zone it is this machine's time, and the seconds may be left out.
 pub fn parse_time(text: &str) -> Result<SystemTime> {
@@ -36,66 +44,185 @@ pub fn parse_time(text: &str) -> Result<SystemTime> {
         .into())
 }
 
-/// The snapshot at the job's location. If that holds a series, its newest one, or its newest one `at` or before a time. Of several
-/// series, only those count that hold these `tables`.
+/// The snapshot that the location is. It chooses none from a series.
+pub(crate) async fn open_named(location: &str, patience: Duration) -> Result<Finished> {
+    let folder = Folder::open(location, patience)?;
+    let listing = folder.listing().await?;
+    open_top(folder, &listing).await
+}
+
+async fn open_top(folder: Folder, listing: &Listing) -> Result<Finished> {
+    if let Some(newest) = newest_first(listing).first() {
+        let (location, example) = (&folder.location, folder.subfolder(newest)?.location);
+        ensure!(
+            is_a_snapshot(listing),
+            "{location} holds a series; name one of its snapshots, such as {example}"
+        );
+        bail!(
+            "{location} is itself a snapshot, and also holds a series. Name a snapshot of the series, such as {example}, \
+             or move the files of the other one to a folder of their own"
+        );
+    }
+    Finished::listed(folder, &listing.files).await?.chained().await
+}
+
+/// The snapshot at the job's location. If that holds a series, the newest one with these `tables`, or the newest one `at` or
+/// before a time.
 pub(crate) async fn open_chosen(
     job: &Job<'_>,
     at: Option<SystemTime>,
     tables: Option<&[String]>,
-) -> Result<Finished> {
+) -> Result<(Finished, Hold)> {
     let (folder, location) = (Folder::open(job.location, job.patience)?, job.location);
-    let Listing { files, subfolders } = folder.listing().await?;
-    let mut timed = Vec::from_iter(subfolders.iter().rev().filter_map(|name| Some((name, time_of(name)?))));
-    if timed.is_empty() || files.keys().any(|name| is_manifest(name)) {
+    let mut listing = folder.listing().await?;
+    let has_series = !newest_first(&listing).is_empty();
+    if !has_series || (at.is_none() && is_a_snapshot(&listing)) {
         ensure!(at.is_none(), "{location} holds no series of snapshots to choose from by their time");
-        return Finished::listed(folder, &files).await?.chained().await;
+        let snapshot = open_top(folder, &listing).await?;
+        let hold = Hold::take(&snapshot.folder).await?;
+        return Ok((snapshot, hold));
     }
-    let oldest = timed[timed.len() - 1].0;
-    timed.sort_by_cached_key(|(name, _)| at.is_none() && is_overtaken(&files, name));
-    let marks =
-        BTreeMap::from_iter(files.keys().filter_map(|it| marked_by(it)).map(|(series, name)| (name, series)));
-    let (mut seen, mut newest) = (BTreeSet::new(), Vec::<Finished>::new());
-    for (name, _) in timed.iter().filter(|(_, time)| at.is_none_or(|at| *time <= at)) {
-        // One that is kept for good does not say whose it is.
-        let series = marks.get(&***name);
-        if seen.contains(&series) || (series.is_none() && !seen.is_empty()) {
-            continue;
+    let tables = tables.map(|names| BTreeSet::from_iter(names.iter().cloned()));
+    for _ in 0..MAX_CHOICES {
+        let choice = Choice { job, folder: &folder, listing: &listing, at, tables: tables.as_ref() };
+        let holding = async {
+            let (name, snapshot) = choice.make().await?;
+            let snapshot = snapshot.chained().await?;
+            let hold = Hold::take(&snapshot.folder).await?;
+            anyhow::Ok((name, snapshot, hold))
+        };
+        let (chosen, now) = (Box::pin(holding).await, folder.listing().await?);
+        // A snapshot that was deleted meanwhile has made way for a newer one, which may have been passed over as unfinished.
+        let is_chosen = |name: &str| chosen.as_ref().is_ok_and(|(chosen, ..)| *chosen == name);
+        let was_deleted = |name: &str| {
+            let is_announced = |word| !Marker::Deleting.on(&listing.files, name).contains(word);
+            !now.subfolders.contains(name) || Marker::Deleting.on(&now.files, name).iter().any(is_announced)
+        };
+        if !newest_first(&listing).into_iter().take_while(|name| !is_chosen(name)).any(was_deleted) {
+            return chosen.map(|(_, snapshot, hold)| (snapshot, hold));
         }
-        let subfolder = folder.subfolder(name)?;
-        let present = subfolder.list().await?;
-        if are_all_parts_in(&present) {
-            seen.insert(series);
-            let snapshot = Finished::listed(subfolder, &present).await;
-            newest.push(snapshot.with_context(|| format!("{name} in {location} cannot be used"))?);
+        if let Ok((_, _, hold)) = chosen {
+            hold.release().await;
+        }
+        listing = now;
+    }
+    bail!(
+        "the snapshots in {location} are deleted faster than one can be chosen; raise the schedule's --keep"
+    )
+}
+
+fn is_a_snapshot(listing: &Listing) -> bool {
+    listing.files.keys().any(|name| is_manifest(name))
+}
+
+fn newest_first(listing: &Listing) -> Vec<&str> {
+    let names = listing.subfolders.iter().map(String::as_str).filter(|name| time_of(name).is_some());
+    Order::of(listing).newest_first(names)
+}
+
+struct Choice<'a> {
+    job: &'a Job<'a>,
+    folder: &'a Folder,
+    listing: &'a Listing,
+    at: Option<SystemTime>,
+    tables: Option<&'a BTreeSet<String>>,
+}
+
+/// The newest finished snapshot of a series, or one that is kept for good, and so does not say whose it is.
+struct Head<'a> {
+    name: &'a str,
+    has_series: bool,
+    snapshot: Finished,
+}
+
+impl<'a> Choice<'a> {
+    /// If no snapshot has the tables it returns the newest, so that the caller can tell what that lacks.
+    async fn make(&self) -> Result<(&'a str, Finished)> {
+        let (names, location) = (newest_first(self.listing), &self.folder.location);
+        let marks =
+            BTreeMap::from_iter(Marker::Series.all(&self.listing.files).map(|(series, name)| (name, series)));
+        let (mut seen, mut heads, mut chosen) = (BTreeSet::<&str>::new(), Vec::new(), None);
+        for name in names.iter().copied().filter(|name| self.is_in_time(name)) {
+            let series = marks.get(name);
+            let is_head = series.is_none_or(|series| !seen.contains(series));
+            if chosen.is_some() && !is_head {
+                continue;
+            }
+            let snapshot = match Finished::if_finished(self.folder.subfolder(name)?).await {
+                // An old one that is kept for good may be in an archive that cannot be read at once.
+                Err(_) if chosen.is_some() && series.is_none() => None,
+                other => other.with_context(|| format!("{name} in {location} cannot be used"))?,
+            };
+            let Some(snapshot) = snapshot else { continue };
+            seen.extend(series);
+            if chosen.is_none() && self.tables.is_none_or(|tables| tables.is_subset(&snapshot.table_names()))
+            {
+                chosen = Some((name, snapshot));
+            } else if is_head {
+                heads.push(Head { name, has_series: series.is_some(), snapshot });
+            }
+        }
+        let Some((name, snapshot)) = chosen else {
+            return heads.into_iter().next().map(|it| (it.name, it.snapshot)).with_context(|| {
+                let time =
+                    self.at.map(|at| format!(" from {} or before", humantime::format_rfc3339_millis(at)));
+                let oldest = names.last().map(|name| format!("; its oldest folder is {name}"));
+                let [time, oldest] = [time, oldest].map(Option::unwrap_or_default);
+                format!("there is no finished snapshot{time} in {location}{oldest}")
+            });
+        };
+        self.check_clock(&names, name)?;
+        for head in &heads {
+            self.check_rival(name, &snapshot, head).await?;
+        }
+        Ok((name, snapshot))
+    }
+
+    fn is_in_time(&self, name: &str) -> bool {
+        self.at.is_none_or(|at| time_of(name).is_some_and(|time| time <= at))
+    }
+
+    /// Fails if the clock was set back across the wanted time, and it matters which of its two readings was right.
+    fn check_clock(&self, newest_first: &[&str], chosen: &str) -> Result<()> {
+        let older = newest_first.iter().skip_while(|name| **name != chosen);
+        let (in_time, too_late): (Vec<&str>, Vec<_>) = older.partition(|name| self.is_in_time(name));
+        match in_time.into_iter().max().filter(|other| *other != chosen && !too_late.is_empty()) {
+            Some(other) => self.refuse("was written by a clock that has been set back", chosen, other),
+            None => Ok(()),
         }
     }
-    let has_tables = |it: &Finished| {
-        tables.is_some_and(|names| it.table_names().is_superset(&names.iter().cloned().collect()))
-    };
-    if newest.iter().any(has_tables) {
-        newest.retain(has_tables);
+
+    async fn check_rival(&self, name: &str, chosen: &Finished, head: &Head<'_>) -> Result<()> {
+        let (job, other) = (self.job, &head.snapshot);
+        let (own, theirs, cluster) = (chosen.table_names(), other.table_names(), job.client.map().cluster);
+        if self.tables.is_none() && head.has_series && !theirs.is_subset(&own) {
+            return self.refuse("holds series of different tables or clusters", name, head.name);
+        }
+        let shared = BTreeSet::from_iter(self.tables.unwrap_or(&own).intersection(&theirs));
+        // The new cluster that replaces a lost one is soon backed up with empty tables, which must not pass for the newest rows.
+        let is_rival = match chosen.is_of(cluster) {
+            _ if other.cluster() == chosen.cluster() => false,
+            true => {
+                !were_restored(&*job.admin.whole_map(&job.client.map(), job.patience).await?, chosen, &shared)
+            }
+            false => other.is_of(cluster) || !shared.is_empty(),
+        };
+        if is_rival { self.refuse("holds snapshots of different clusters", name, head.name) } else { Ok(()) }
     }
-    let mut newest = newest.into_iter();
-    let Some(chosen) = newest.next() else {
-        let time = at.map(|at| format!(" from {} or before", humantime::format_rfc3339_millis(at)));
-        bail!(
-            "there is no finished snapshot{} in {location}; its oldest folder is {oldest}",
-            time.unwrap_or_default()
-        );
-    };
-    let is_own = chosen.is_of(job.client.map().cluster);
-    let is_rival = |other: &Finished| {
-        (tables.is_none() && !other.table_names().is_subset(&chosen.table_names()))
-            || (!is_own && other.cluster() != chosen.cluster())
-    };
-    if let Some(other) = newest.find(is_rival) {
-        bail!(
-            "{location} holds series of different tables or clusters; name {} or {}",
-            chosen.folder.location,
-            other.folder.location
-        );
+
+    fn refuse(&self, fact: &str, one: &str, other: &str) -> Result<()> {
+        let (one, other) = (self.folder.subfolder(one)?.location, self.folder.subfolder(other)?.location);
+        bail!("{} {fact}; name {one} or {other}", self.folder.location)
     }
-    chosen.chained().await
+}
+
+/// Whether these tables of the cluster's own snapshot are known to have begun with a restore.
+fn were_restored(map: &ClusterMap, snapshot: &Finished, tables: &BTreeSet<&String>) -> bool {
+    let (ids, origins) = (Ticket::tables_in(&snapshot.parts[0].source), snapshot.origins(map.cluster));
+    let restored = ids.zip(snapshot.tables()).filter(|(id, held)| {
+        origins.get(&held.table) != Some(id) || map.loads.get(id).is_some_and(|it| it.restored_as.is_some())
+    });
+    tables.is_subset(&restored.map(|(_, held)| &held.table).collect())
 }
 
 #[cfg(test)]

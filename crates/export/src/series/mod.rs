@@ -1,35 +1,44 @@
 //! A series of snapshots in one folder, each in a subfolder that is named for the time just after its cut.
 
 mod choice;
+mod holds;
+mod markers;
+mod marks;
 mod names;
+mod order;
 mod parts;
+mod read_back;
 mod retention;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::mem::take;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use embedps_client::abridge;
 use embedps_protocol::ShardId;
 use embedps_table::Cursor;
-use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::task::spawn_blocking;
 
-pub(crate) use self::choice::open_chosen;
 pub use self::choice::parse_time;
+pub(crate) use self::choice::{open_chosen, open_named};
+pub(crate) use self::holds::Hold;
+use self::marks::Marks;
 use self::names::{new_name, time_of};
+use self::order::Order;
 use self::parts::{Board, Plan};
-use self::retention::{Marks, delete_snapshot};
+use self::read_back::read_back;
+use self::retention::{Retention, delete_snapshot};
 use crate::cut::{Ticket, cut};
 use crate::finished::Finished;
 use crate::folder::Folder;
 use crate::increment::{BadParent, Parent};
-use crate::job::{Job, PARALLEL_LOADS, Part};
+use crate::job::{Job, Part};
 use crate::leases::{Progress, hold};
-use crate::manifest::{Manifest, are_all_parts_in, check_sum, sha256};
+use crate::manifest::{Manifest, is_manifest, sha256};
 use crate::notes::Notes;
-use crate::snapshot::{Moment, describe, write_part};
+use crate::snapshot::{Moment, Written, write_part};
+use crate::staging::beside;
 use crate::subject::Snapshot;
 
 /// Which snapshots of the same tables form one series, and how they are taken.
@@ -63,6 +72,8 @@ pub struct Taken {
     pub time: SystemTime,
     /// Of its files of rows.
     pub bytes: u64,
+    /// The tables that it [lacks](Written::left_out).
+    pub left_out: usize,
     /// What was done, or why older snapshots are left.
     pub said: Result<String>,
 }
@@ -88,17 +99,43 @@ impl<'a> Series<'a> {
     /// Adds a snapshot. Any part but 0 waits for that one to begin it. `warn` hears what an operator should know of a success.
     pub async fn take(&self, notes: &Notes, warn: impl Fn(String)) -> Result<Taken> {
         if self.job.part.index > 0 {
-            return self.join().await;
+            return self.join(warn).await;
         }
+        self.check_folder(&warn).await?;
         let names = self.present_names(&warn).await?;
-        if self.schedule.is_incremental {
-            let building = async { self.lead(names.as_deref(), notes, self.find_parent().await?).await };
-            match Box::pin(building).await {
-                Err(error) if error.is::<BadParent>() => warn(format!("{error:#}. So this one is full")),
+        let (mut may_build, mut may_repeat) = (self.schedule.is_incremental, true);
+        loop {
+            let mut has_made_room = false;
+            let leading = async {
+                let parent = if may_build { self.find_parent().await? } else { None };
+                self.lead(names.as_deref(), notes, parent, &warn, &mut has_made_room).await
+            };
+            match Box::pin(leading).await {
+                Err(error) if error.is::<BadParent>() && take(&mut may_build) => {
+                    warn(format!("{error:#}. So this one is full"));
+                }
+                Err(error) if has_made_room && take(&mut may_repeat) => {
+                    warn(format!("{error:#}. What earlier runs had left is now deleted, so it tries again"));
+                }
                 other => return other,
             }
         }
-        Box::pin(self.lead(names.as_deref(), notes, None)).await
+    }
+
+    /// A restore refuses a folder that is itself a snapshot, and also holds a series. One that an earlier release has begun goes on.
+    async fn check_folder(&self, warn: impl Fn(String)) -> Result<()> {
+        let (listing, location) = (self.folder.listing().await?, &self.folder.location);
+        if listing.files.keys().any(|name| is_manifest(name)) {
+            let fact = format!("{location} is itself a snapshot or an export");
+            ensure!(
+                self.marks.marked(&listing.files).next().is_some(),
+                "{fact}; give the series another folder"
+            );
+            warn(format!(
+                "{fact}, so a restore cannot tell which is meant; move its files to a folder of their own"
+            ));
+        }
+        Ok(())
     }
 
     /// Leaves out the tables that have been dropped. A name that the series has never held stays, as the mistake that it is.
@@ -124,15 +161,11 @@ impl<'a> Series<'a> {
     /// The name of its newest snapshot whose parts are all there.
     async fn newest(&self) -> Result<Option<String>> {
         for name in self.marks.list().await? {
-            if self.is_finished(&name).await? {
+            if self.marks.is_finished(&name).await? {
                 return Ok(Some(name));
             }
         }
         Ok(None)
-    }
-
-    async fn is_finished(&self, name: &str) -> Result<bool> {
-        Ok(are_all_parts_in(&self.folder.subfolder(name)?.list().await?))
     }
 
     async fn find_parent(&self) -> Result<Option<Parent>> {
@@ -149,20 +182,29 @@ impl<'a> Series<'a> {
         opening.await.context(BadParent)
     }
 
-    async fn lead(&self, names: Option<&[String]>, notes: &Notes, parent: Option<Parent>) -> Result<Taken> {
+    /// If it fails, it tells whether it has since deleted other snapshots, which may be what fills the disk.
+    async fn lead(
+        &self,
+        names: Option<&[String]>,
+        notes: &Notes,
+        parent: Option<Parent>,
+        warn: impl Fn(String),
+        has_made_room: &mut bool,
+    ) -> Result<Taken> {
         let Self { job, marks, .. } = self;
-        let earlier = marks.list().await?;
+        let order = Order::of(&self.folder.listing().await?);
         let ticket = cut(job, names, notes.clone()).await?;
         let (name, time) = new_name();
         let shards: Vec<Progress> =
             ticket.cuts.iter().map(|(it, _)| (ShardId(it.shard), Cursor::START.into())).collect();
         let writing = async {
+            order.append(&self.folder, &name).await?;
             marks.add(&name).await?;
             let mut parent = parent.filter(|parent| parent.suits(&ticket));
             if let Some(Parent { name: older, .. }) = &parent {
                 marks.add_need(&name, older).await?;
-                // A run that has finished a newer one may have looked for that note too early.
-                if self.newest().await?.as_ref() != Some(older) {
+                // Another run's retention may have looked for that need too early.
+                if !marks.is_there_to_stay(older).await? || self.newest().await?.as_ref() != Some(older) {
                     parent = None;
                 }
             }
@@ -173,27 +215,28 @@ impl<'a> Series<'a> {
             shards.iter().for_each(|(_, read_to)| read_to.set(Cursor::END));
             Finished::with_chain(self.folder.subfolder(&name)?).await
         };
-        let written = match hold(job, ticket.key, &shards, Box::pin(writing)).await {
-            Ok(written) => written,
-            Err(error) => {
-                // It may be what fills the disk, and must not count as one to keep.
-                let _ = marks.delete(&name).await;
-                return Err(error);
-            }
+        let checking = async {
+            let snapshot =
+                beside(hold(job, ticket.key, &shards, Box::pin(writing)), marks.pulse(&name)).await?;
+            embedps_net::failpoints::reach("snapshot: it has been read back");
+            marks.note_checked(&name).await.map(|()| snapshot)
         };
-        let (location, said) =
-            (&written.folder.location, describe(&written.folder.location, job.part, &written.parts));
-        let pruning = async {
-            marks.note_overtaken(&earlier, &name).await?;
-            marks.prune(&name, written.table_names(), self.schedule.keep).await
-        };
-        let pruned =
-            pruning.await.with_context(|| format!("{location} is written, but older snapshots are left"));
-        Ok(Taken { time, bytes: written.bytes(), said: pruned.map(|more| said + &more) })
+        let snapshot = Box::pin(checking).await;
+        let tables = snapshot.as_ref().ok().map(Finished::table_names);
+        let mut retention = Retention::new(marks, self.schedule.keep, (order.next(), &name), tables);
+        let pruned = Box::pin(retention.prune()).await;
+        *has_made_room = retention.deleted > 0;
+        let snapshot = snapshot?;
+        let location = &snapshot.folder.location;
+        let written = Written::new(location, job.part, &snapshot.parts);
+        written.warning().into_iter().for_each(warn);
+        let pruned = pruned.with_context(|| format!("{location} is written, but older snapshots are left"));
+        let (bytes, left_out) = (snapshot.bytes(), written.left_out.len());
+        Ok(Taken { time, bytes, left_out, said: pruned.map(|more| written.said + &more) })
     }
 
     /// Without a period it also stays for a second try of part 0's, such as a full snapshot in place of an incremental one.
-    async fn join(&self) -> Result<Taken> {
+    async fn join(&self, warn: impl Fn(String)) -> Result<Taken> {
         let (Self { job, board, .. }, mut failure) = (self, None);
         loop {
             let Some((name, Plan { ticket, parent })) =
@@ -211,21 +254,25 @@ impl<'a> Series<'a> {
             };
             let (written, folder) =
                 (board.follow(&name, Box::pin(writing)).await, self.folder.subfolder(&name)?);
-            let is_finished = self.is_finished(&name).await?;
+            let (is_marked, is_finished) =
+                (self.marks.has(&name).await?, self.marks.is_finished(&name).await?);
             let error = match written {
                 Ok(own) if is_finished => {
-                    let (bytes, said) = (own.bytes(), describe(&folder.location, job.part, &[own]));
+                    let (bytes, written) = (own.bytes(), Written::new(&folder.location, job.part, &[own]));
+                    written.warning().into_iter().for_each(warn);
+                    let time = time_of(&name).unwrap_or_else(SystemTime::now);
                     return Ok(Taken {
-                        time: time_of(&name).unwrap_or_else(SystemTime::now),
+                        time,
                         bytes,
-                        said: Ok(said),
+                        left_out: written.left_out.len(),
+                        said: Ok(written.said),
                     });
                 }
                 Ok(_) => anyhow::anyhow!("another part of {} has failed", folder.location),
                 Err(error) => error,
             };
             // Part 0 may have cleared the folder before this one stopped writing.
-            if !is_finished && !self.marks.has(&name).await? {
+            if !is_marked && !is_finished {
                 delete_snapshot(&folder).await?;
             }
             if self.schedule.period.is_some() {
@@ -244,11 +291,7 @@ impl<'a> Series<'a> {
             let job = Job { location: &folder.location, ..*self.job };
             write_part(&job, Moment::Cut(ticket), parent, |_| Ok(())).await?
         };
-        let checks = stream::iter(own.files.clone()).map(async |listed| {
-            let mut file = folder.read(&listed.name).await?;
-            spawn_blocking(move || check_sum(&listed.name, &mut file, &listed.sha256)).await?
-        });
-        let checked = checks.buffer_unordered(PARALLEL_LOADS).try_collect::<()>().await;
+        let checked = read_back(&folder, &own).await;
         checked.with_context(|| format!("the snapshot in {} cannot be read back", folder.location))?;
         Ok(own)
     }

@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use super::markers::pulse;
 use crate::folder::Folder;
 use crate::increment::BadParent;
 use crate::job::{Job, Part};
@@ -160,16 +161,8 @@ impl Board {
     }
 
     async fn pulse(&self, name: &str) -> Infallible {
-        let mut last = None;
-        loop {
-            let file = format!("{}{:016x}", pulse_prefix(name, self.part.index), embedps_net::random());
-            if self.post(&file, &()).await.is_ok()
-                && let Some(last) = last.replace(file)
-            {
-                let _ = self.folder.delete(&last).await;
-            }
-            sleep(self.patience / PULSES).await;
-        }
+        let prefix = pulse_prefix(name, self.part.index);
+        pulse(&self.folder, self.patience / PULSES, |word| format!("{prefix}{word}")).await
     }
 
     async fn post(&self, file: &str, content: &impl Serialize) -> Result<()> {

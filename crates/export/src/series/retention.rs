@@ -1,182 +1,196 @@
-//! Which snapshots in a folder are of one series, and which of them may be deleted.
+//! Decides which snapshots of a series go, and deletes them. Nothing else deletes a finished one.
 //!
-//! A snapshot's subfolder is *marked* by a file beside it, before anything is written there. The mark names the cluster, the
-//! choice of tables and the schedule. A series deletes only in subfolders with its own mark, only the files that a snapshot has, and only those older
-//! than a snapshot that it has just written and read back. So the newest good one stays, also if two runs overlap or a clock jumps.
-//! So does the newest one of each table that is gone.
+//! It works at the end of each run, whether that has succeeded or failed, and looks only at the run's snapshot and the older ones
+//! with the series' [mark](super::marks). A sound snapshot goes only if a newer one has just been read back. So the newest good one
+//! stays, also if two runs overlap. So does the newest one of each table that is gone, and any that another needs or a restore reads.
 //!
-//! An incremental snapshot also leaves a *need* there, which names its parent and lasts as long as it does. So a parent stays
-//! whether its child is unfinished, unreadable just now, or has lost its mark to be kept for good.
-//!
-//! If the clock is set back, a snapshot can have a later name than one that was taken after it. That one then notes it as *overtaken*.
+//! Each deletion is announced, and then considered again. Whoever begins to rely on a snapshot says so first, and then looks for
+//! that announcement. `crates/model/src/retention.rs` checks this.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use tokio::time::sleep;
 
-use super::names::time_of;
+use super::holds::is_held;
+use super::markers::{Files, Marker, new_word};
+use super::marks::{Marks, PULSE_PERIOD};
+use super::order::Order;
+use super::read_back::{Unsound, read_all_back};
 use crate::finished::Finished;
 use crate::folder::Folder;
-use crate::manifest::{are_all_parts_in, is_manifest, is_of_a_part};
+use crate::manifest::{is_manifest, is_of_a_part};
 
-const MARK_PREFIX: &str = "_series-";
-const MARK_TEXT: &str = "`embedps snapshot --keep` will delete the snapshot that this file is named for. To keep it, delete this file.\n";
-const NEED_PREFIX: &str = "_chain-";
-const NEED_INFIX: &str = "-needs-";
-const NEED_TEXT: &str =
-    "While this file is here, `embedps snapshot --keep` leaves the second snapshot that it is named for.\n";
-const OVERTAKEN_PREFIX: &str = "_overtaken-";
-const OVERTAKEN_TEXT: &str = "The clock has been set back, so a snapshot with an earlier name is newer than the one that this file is named for.\n";
+/// A run that misses so many counts as dead.
+const MISSED_PULSES: u32 = 5;
 
-/// Those of one series.
-pub(super) struct Marks {
-    folder: Folder,
-    mark_prefix: String,
-    need_prefix: String,
+/// One pass over a series.
+pub(super) struct Retention<'a> {
+    marks: &'a Marks,
+    keep: Option<usize>,
+    /// The number and the name of the run's snapshot.
+    own: (u64, &'a str),
+    /// How many good snapshots it has passed, and their tables.
+    kept: usize,
+    saved: BTreeSet<String>,
+    /// The newest of those, unless it has just been read back.
+    unread: Option<String>,
+    /// The folder's files after the time in which any run that lives has shown it.
+    later: Option<Files>,
+    /// Not counting the run's own.
+    pub(super) deleted: usize,
 }
 
-/// The series and the snapshot that a file marks.
-pub(super) fn marked_by(file: &str) -> Option<(&str, &str)> {
-    file.strip_prefix(MARK_PREFIX)?.split_once('-').filter(|(_, name)| time_of(name).is_some())
+enum State {
+    Unfinished,
+    /// It has failed to be read back, so no run has reported it as written.
+    Unsound,
+    Good(BTreeSet<String>),
 }
 
-/// Whether these files of a series' folder say that a snapshot with an earlier name was taken after this one.
-pub(super) fn is_overtaken(files: &BTreeMap<String, u64>, name: &str) -> bool {
-    files.contains_key(&overtaken(name))
-}
-
-fn overtaken(name: &str) -> String {
-    format!("{OVERTAKEN_PREFIX}{name}")
-}
-
-impl Marks {
-    pub(super) fn new(folder: &Folder, series: &str) -> Self {
-        let [mark_prefix, need_prefix] = [MARK_PREFIX, NEED_PREFIX].map(|it| format!("{it}{series}-"));
-        Self { folder: folder.clone(), mark_prefix, need_prefix }
-    }
-
-    pub(super) async fn add(&self, name: &str) -> Result<()> {
-        self.folder.create(&self.mark(name), MARK_TEXT.into()).await.map(drop)
-    }
-
-    pub(super) async fn add_need(&self, child: &str, parent: &str) -> Result<()> {
-        self.folder.create(&self.need(child, parent), NEED_TEXT.into()).await.map(drop)
-    }
-
-    /// `earlier` were there before the cut of the `newest`, which is complete.
-    pub(super) async fn note_overtaken(&self, earlier: &[String], newest: &str) -> Result<()> {
-        for name in earlier.iter().filter(|name| name.as_str() > newest) {
-            if !self.folder.has(&overtaken(name)).await? {
-                self.folder.create(&overtaken(name), OVERTAKEN_TEXT.into()).await?;
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) async fn has(&self, name: &str) -> Result<bool> {
-        self.folder.has(&self.mark(name)).await
-    }
-
-    /// The names of its snapshots, the newest first. Those that were overtaken come last.
-    pub(super) async fn list(&self) -> Result<Vec<String>> {
-        let files = self.folder.list().await?;
-        let mut names = Vec::from_iter(self.marked(&files).map(String::from));
-        names.sort_by_cached_key(|name| is_overtaken(&files, name));
-        Ok(names)
-    }
-
-    /// An unfinished snapshot has none.
-    pub(super) async fn tables_in(&self, name: &str) -> Result<BTreeSet<String>> {
-        let folder = self.folder.subfolder(name)?;
-        let present = folder.list().await?;
-        if !are_all_parts_in(&present) {
-            return Ok(BTreeSet::new());
-        }
-        Ok(Finished::listed(folder, &present).await?.table_names())
-    }
-
-    /// The mark goes last, so that the next run ends the work. That run also deletes its need.
-    pub(super) async fn delete(&self, name: &str) -> Result<()> {
-        delete_snapshot(&self.folder.subfolder(name)?).await?;
-        self.folder.delete(&overtaken(name)).await?;
-        self.folder.delete(&self.mark(name)).await
-    }
-
-    /// Deletes those before the `newest`, which has `saved` these tables, that are unfinished or not to be kept. Says what it has done.
-    pub(super) async fn prune(
-        &self,
-        newest: &str,
-        mut saved: BTreeSet<String>,
+impl<'a> Retention<'a> {
+    /// `written` has the tables of the run's snapshot, if that has succeeded.
+    pub(super) fn new(
+        marks: &'a Marks,
         keep: Option<usize>,
-    ) -> Result<String> {
-        let (files, mut kept, mut deleted, mut doubt) = (self.folder.list().await?, 1, 0, Ok(()));
-        let needs = files.keys().filter_map(|it| it.strip_prefix(&self.need_prefix)?.split_once(NEED_INFIX));
-        let (mut parents, mut children) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
-        for (child, parent) in needs {
-            if files.contains_key(&self.mark(child)) || !self.is_gone(child).await? {
-                parents.insert(child, parent);
-                *children.entry(parent).or_default() += 1;
-            } else {
-                self.folder.delete(&self.need(child, parent)).await?;
-            }
-        }
-        for name in self.marked(&files).filter(|name| *name < newest) {
+        own: (u64, &'a str),
+        written: Option<BTreeSet<String>>,
+    ) -> Self {
+        let (kept, saved) = (written.is_some().into(), written.unwrap_or_default());
+        Self { marks, keep, own, kept, saved, unread: None, later: None, deleted: 0 }
+    }
+
+    /// Says what it has done.
+    pub(super) async fn prune(&mut self) -> Result<String> {
+        let (marks, own) = (self.marks, self.own);
+        let (listing, mut doubt) = (marks.folder.listing().await?, Ok(()));
+        let (order, files) = (Order::of(&listing), &listing.files);
+        let mut parents = self.living_needs(files).await?;
+        let older = marks.marked(files).filter(|name| *name != own.1 && order.place(name) < own);
+        for name in (self.kept == 0).then_some(own.1).into_iter().chain(order.newest_first(older)) {
             // Somebody has moved it elsewhere, which is not this series' to delete in.
-            if self.folder.subfolder(name)?.is_link() {
+            if marks.folder.subfolder(name)?.is_link() {
                 continue;
             }
-            // One that cannot be read now is neither counted nor deleted.
-            let held = self.tables_in(name).await;
-            let Ok(held) =
-                held.map_err(|error| doubt = Err(error.context(format!("delete {name} if it is damaged"))))
-            else {
+            let state = match self.inspect(files, name).await {
+                Ok(state) => state,
+                // One that cannot be read now is neither counted nor deleted.
+                Err(error) => {
+                    doubt = Err(error.context(format!("delete {name} if it is damaged")));
+                    continue;
+                }
+            };
+            let is_wanted = match (&state, self.keep) {
+                (State::Unfinished, _) => self.may_yet_finish(files, name).await?,
+                (State::Unsound, _) => false,
+                (State::Good(tables), Some(keep)) => self.count(name, tables, keep),
+                (State::Good(_), None) => break,
+            };
+            if is_wanted || parents.values().any(|parent| *parent == name) {
                 continue;
-            };
-            let is_wanted = match keep {
-                _ if held.is_empty() => false,
-                Some(keep) => kept < keep || !held.is_subset(&saved),
-                None => break,
-            };
-            if is_wanted {
-                saved.extend(held);
-                kept += 1;
-            } else if children.get(name).is_none_or(|count| *count == 0) {
-                self.delete(name).await?;
-                deleted += 1;
-                if let Some(parent) = parents.get(name) {
-                    self.folder.delete(&self.need(name, parent)).await?;
-                    children.entry(parent).and_modify(|count| *count -= 1);
+            }
+            if matches!(state, State::Good(_)) {
+                self.read_newest_back().await?;
+            }
+            if self.delete(name, !matches!(state, State::Unfinished)).await? {
+                self.deleted += usize::from(name != own.1);
+                if let Some(parent) = parents.remove(name) {
+                    marks.folder.delete(&marks.need(name, parent)).await?;
                 }
             }
         }
-        let others = files
-            .keys()
-            .filter(|it| it.starts_with(MARK_PREFIX) && !it.starts_with(&self.mark_prefix))
-            .count();
+        let others = Marker::Series.all(files).filter(|(series, _)| *series != marks.series).count();
         let rest = if others > 0 { format!(" Left {others} of other series.") } else { String::new() };
-        doubt.map(|()| format!(" Deleted {deleted} older ones.{rest}"))
+        doubt.map(|()| format!(" Deleted {} older ones.{rest}", self.deleted))
     }
 
-    /// A listing may have missed the mark of a run that has just begun.
-    async fn is_gone(&self, name: &str) -> Result<bool> {
-        Ok(!self.has(name).await?
-            && !self.folder.subfolder(name)?.list().await?.keys().any(|it| is_manifest(it)))
+    /// The parent of each snapshot that is still there. It deletes the needs of the others.
+    async fn living_needs<'f>(&self, files: &'f Files) -> Result<BTreeMap<&'f str, &'f str>> {
+        let (marks, mut parents) = (self.marks, BTreeMap::new());
+        for (child, parent) in marks.needs(files) {
+            // A listing may have missed the mark of a run that has just begun.
+            if files.contains_key(&marks.mark(child))
+                || marks.has(child).await?
+                || marks.folder.subfolder(child)?.list().await?.keys().any(|it| is_manifest(it))
+            {
+                parents.insert(child, parent);
+            } else {
+                marks.folder.delete(&marks.need(child, parent)).await?;
+            }
+        }
+        Ok(parents)
     }
 
-    fn marked<'a>(&self, files: &'a BTreeMap<String, u64>) -> impl Iterator<Item = &'a str> {
-        files
-            .keys()
-            .rev()
-            .filter(|it| it.starts_with(&self.mark_prefix))
-            .filter_map(|it| Some(marked_by(it)?.1))
+    /// Reads the snapshot back if its run has not.
+    async fn inspect(&self, files: &Files, name: &str) -> Result<State> {
+        let marks = self.marks;
+        if name == self.own.1 || !Marker::Unchecked.on(files, name).is_empty() {
+            if !marks.is_finished(name).await? {
+                return Ok(State::Unfinished);
+            }
+            match read_all_back(&marks.folder.subfolder(name)?).await {
+                Err(error) if error.is::<Unsound>() => return Ok(State::Unsound),
+                other => other?,
+            }
+            marks.note_checked(name).await?;
+        }
+        let tables = marks.tables_in(name).await?;
+        Ok(if tables.is_empty() { State::Unfinished } else { State::Good(tables) })
     }
 
-    fn mark(&self, name: &str) -> String {
-        format!("{}{name}", self.mark_prefix)
+    /// Says whether this good snapshot is one to keep.
+    fn count(&mut self, name: &str, tables: &BTreeSet<String>, keep: usize) -> bool {
+        let is_wanted = self.kept < keep || !tables.is_subset(&self.saved);
+        if self.kept == 0 {
+            self.unread = Some(name.into());
+        }
+        if is_wanted {
+            self.saved.extend(tables.iter().cloned());
+            self.kept += 1;
+        }
+        is_wanted
     }
 
-    fn need(&self, child: &str, parent: &str) -> String {
-        format!("{}{child}{NEED_INFIX}{parent}", self.need_prefix)
+    /// Whether an overlapping run still writes it, and no newer snapshot has made that needless.
+    async fn may_yet_finish(&mut self, files: &Files, name: &str) -> Result<bool> {
+        if name == self.own.1 || self.kept > 0 {
+            return Ok(false);
+        }
+        if self.later.is_none() {
+            sleep(MISSED_PULSES * PULSE_PERIOD).await;
+            self.later = Some(self.marks.folder.list().await?);
+        }
+        Ok(self.later.iter().any(|later| Marker::Running.on(later, name) != Marker::Running.on(files, name)))
+    }
+
+    async fn read_newest_back(&mut self) -> Result<()> {
+        let Some(name) = self.unread.take() else { return Ok(()) };
+        let snapshot = Finished::with_chain(self.marks.folder.subfolder(&name)?).await?;
+        read_all_back(&snapshot.folder).await.with_context(|| format!("{name} cannot be read back"))
+    }
+
+    /// Deletes the snapshot, unless it has been finished, needed, held or kept for good since it was looked at. Says whether it has.
+    async fn delete(&self, name: &str, was_finished: bool) -> Result<bool> {
+        let (marks, folder) = (self.marks, &self.marks.folder);
+        let notice = Marker::Deleting.put(folder, &new_word(), name).await?;
+        let considering = async {
+            let files = folder.list().await?;
+            anyhow::Ok(
+                (name == self.own.1 || files.contains_key(&marks.mark(name)))
+                    && marks.needs(&files).all(|(_, parent)| parent != name)
+                    && !is_held(folder, &files, name, &notice).await?
+                    && (was_finished || !marks.is_finished(name).await?),
+            )
+        };
+        let may_go = considering.await;
+        if !matches!(may_go, Ok(true)) {
+            return folder.delete(&notice).await.and(may_go);
+        }
+        delete_snapshot(&folder.subfolder(name)?).await?;
+        // The mark goes last, so that the next run ends the work.
+        let mark = marks.mark(name);
+        folder.delete_all(|file| file.starts_with('_') && file.ends_with(name) && file != mark).await?;
+        folder.delete(&mark).await.map(|()| true)
     }
 }
 

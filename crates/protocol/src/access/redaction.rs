@@ -24,7 +24,10 @@ impl Prefix {
                 map.vacated.retain_mut(|table| self.shows(table));
                 map.tombstones = Arc::default();
                 map.next_writer_ids = Arc::default();
-                map.loads.clear();
+                // A table may have been restored under a name outside the prefix.
+                let own = map.tables.visible().filter(|it| map.was_restored_as(it.id, &it.name));
+                map.loads = own.map(|it| (it.id, map.loads[&it.id])).collect();
+                map.loading_teams.retain(|id, _| map.tables.get(*id).is_some());
                 map.rulings = Default::default();
             }
             Answer::Table { table, .. } => _ = self.shows(table),

@@ -89,7 +89,9 @@ impl Requests<'_> {
     /// The log has the last word. But a change that it will refuse must not hold room meanwhile, and at level 1 it checks less.
     fn check_bounds(&self, change: &Change) -> Checked<()> {
         match self.applied_map {
-            Some(map) => require(map.check_bounds(change, self.team)),
+            Some(map) => {
+                require(map.check_bounds(change, self.team).and(map.check_crossing(change, self.team)))
+            }
             None if self.leads => Break(Err(Decline::Busy)),
             None => Continue(()),
         }

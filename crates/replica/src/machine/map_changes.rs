@@ -1,10 +1,9 @@
 //! What the entries of the catalog's log do to the map. Only a change that is made gets into a delta, so whoever follows those judges nothing.
 
-use std::slice;
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Answer, Change, ClusterMap, Entry, KeyedEdit, Level, MapDelta, Position, Refusal, Team,
+    Answer, Change, ClusterMap, Entry, KeyedEdit, Level, MapDelta, Position, Refusal, RestoreStep, Team,
 };
 use embedps_table::{TableEdit, TableSpec};
 
@@ -63,7 +62,8 @@ impl Machine {
             return Answer::Refused(refusal);
         }
         let tables_version = map.tables.version;
-        let answer = self.apply_catalog(step, entry.position, slice::from_ref(change));
+        let changes = Vec::from_iter([change.clone()].into_iter().chain(staging_team(map, entry, change)));
+        let answer = self.apply_catalog(step, entry.position, &changes);
         match key.zip(self.state.map.as_ref().filter(|map| map.tables.version != tables_version)) {
             Some((key, map)) => {
                 self.state.edit_keys.note(key, map.version);
@@ -95,6 +95,14 @@ impl Machine {
             tables_version: map.tables.version,
         })
     }
+}
+
+/// Notes a team's restore, which a snapshot of other teams' tables then outlasts.
+fn staging_team(map: &ClusterMap, entry: &Entry, change: &Change) -> Option<Change> {
+    let Change::Restore(RestoreStep::Begin { key, tables_version, .. }) = *change else { return None };
+    let team = Team::from_payload(&entry.payload);
+    (map.level >= Level::FOURTH && team != Team::UNCONFINED && tables_version == map.tables.version)
+        .then_some(Change::StagedBy { key, team })
 }
 
 /// A drop is never refused, since it is the way out of every bound.

@@ -215,7 +215,8 @@ impl TableSpec {
     /// The floats of a *whole row*: its weights, a like run for each float of state that the optimizer keeps
     /// for a weight, and last the state that it keeps for the row.
     pub fn whole_row_floats(&self) -> u32 {
-        self.dim + (self.column_state_floats() + self.optimizer.state_per_row()) as u32
+        // A map from another node may have a definition that was never validated.
+        self.dim.saturating_add((self.column_state_floats() + self.optimizer.state_per_row()) as u32)
     }
 
     /// About the most memory that a row of a large table takes, with its share of the index.

@@ -786,3 +786,21 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [4047: A push of millions of empty sections unseats its leader](4047-a-push-of-empty-sections-unseats-its-leader.md)
 - [5031: A caller's first message is due in five seconds](5031-silent-callers-stayed-too-long.md)
 - [5032: A gradient's square overflowed, and its step had no bound](5032-a-square-overflowed.md)
+- [5200: Replacing Lightning's link deleted the best checkpoint's rows (L108)](5200-a-link-took-the-best-rows.md)
+- [5201: Lightning's second checkpoint of a step held the first one's rows (L109)](5201-two-files-shared-old-rows.md)
+- [5202: `CheckpointIO` took the rows back inside `keep_rows` (L110)](5202-lightning-ignored-keep-rows.md)
+- [5203: After a power cut, Lightning's surviving file had lost its rows (L111)](5203-a-power-cut-kept-a-file-without-rows.md)
+- [5204: With `ddp_fork`, `fit` raised after all training (H134)](5204-forked-ranks-could-not-hand-over.md)
+- [5205: A kill during a save of Hugging Face's Trainer left no checkpoint with rows (L112)](5205-a-kill-left-hugging-face-no-rows.md)
+- [5206: The Trainer's checkpoint on SIGTERM had no rows (L113)](5206-the-checkpoint-on-sigterm-had-no-rows.md)
+- [5207: A Trainer that resumed from an earlier step ruined a later checkpoint (L114)](5207-an-earlier-resume-ruined-a-checkpoint.md)
+- [5208: A new rate at a restart gave 100 times that rate, or 0 (W108)](5208-a-saved-rate-without-its-scheduler.md)
+- [5209: An optimizer from Accelerate ignored the new rate (W109)](5209-a-wrapper-ignored-the-new-rate.md)
+- [5210: An added group stayed at the warm-up's first rate (W110)](5210-a-new-group-stayed-in-the-warm-up.md)
+- [5211: A job with TorchRec's optimizers saved, but could not resume (H129)](5211-torchrecs-optimizers-could-not-resume.md)
+- [5212: `CyclicLR` trained the rows at 100 times their rate (W113)](5212-cyclic-lr-multiplied-the-rows-rate.md)
+- [5213: After a rollback, a batch that was read ahead counted twice (W112)](5213-a-batch-read-ahead-counted-twice.md)
+- [5214: The rows went back before a load that then failed](5214-the-rows-went-back-before-a-failed-load.md)
+- [5215: A renamed dense layer was left unloaded](5215-a-renamed-layer-was-left-unloaded.md)
+- [5216: Lightning's `BaseFinetuning` raised on a stand-in](5216-finetuning-compared-a-stand-in.md)
+- [5217: Accelerate's clipping raised on several ranks](5217-accelerate-could-not-clip-on-two-ranks.md)

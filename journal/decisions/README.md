@@ -285,3 +285,5 @@ Each entry records one design decision: the problem, the options with their numb
 - [5010: Procedures in the guides, rare cases in the reference, and honest known issues](5010-the-manual-and-the-known-issues.md)
 - [5020: Guides say what to do, and the journal is sorted](5020-guides-and-journal-that-can-be-read.md)
 - [5030: A job that reads offsets goes back after `recover`](5030-offsets-after-recover.md)
+- [5200: Trainers delete last, and take the rows back last](5200-trainers-save-and-load-in-order.md)
+- [5201: An optimizer and its schedulers are loaded as one](5201-an-optimizer-and-its-scheduler-are-one.md)

@@ -184,6 +184,29 @@ def test_a_schedule_that_is_resumed_moves_a_row_as_it_does_a_parameter(
     assert client.table(name).lr == pytest.approx(0.1)
 
 
+@pytest.mark.parametrize(
+    ("new_scheduler", "steps"),
+    [
+        (lambda it: lr_scheduler.CyclicLR(it, 0.001, 0.1), 0),
+        (lambda it: lr_scheduler.ChainedScheduler([lr_scheduler.CyclicLR(it, 0.001, 0.1)]), 0),
+        (lambda it: lr_scheduler.LambdaLR(it, lambda step: 1 + step), 2),
+    ],
+    ids=["cyclic", "cyclic in a chain", "a warm-up from the first rate"],
+)
+def test_a_schedule_that_peaks_far_above_the_first_rate_is_refused(
+    client: embedps.Client, counter: Embedding, new_scheduler: Callable[[Any], Any], steps: int
+) -> None:
+    scheduler = new_scheduler(optimizer := SGD(counter.parameters(), 0.001))
+    with pytest.raises(ValueError, match="embedps_full_lr"):
+        for _ in range(3):
+            step(optimizer, counter)
+            scheduler.step()
+    assert saved(client, counter) == pytest.approx(before := -sum(range(steps + 1)))
+    (group := optimizer.param_groups[0])["embedps_full_lr"] = 0.1
+    step(optimizer, counter)
+    assert saved(client, counter) == pytest.approx(before - group["lr"] / 0.1)
+
+
 def test_a_table_takes_one_factor_in_a_step(client: embedps.Client, counter: Embedding, name: str) -> None:
     other, sharing = Embedding(sums(client, f"{name}-other")), Embedding(client.table(name))
     optimizer = SGD([{"params": each.parameters()} for each in (counter, other, sharing)], 1.0)
@@ -375,7 +398,7 @@ def test_the_full_rate_goes_wherever_the_dense_one_goes(
         for optimizer in old, new:
             lr_scheduler.OneCycleLR(optimizer, optimizer.defaults["lr"], 8, cycle_momentum=False)
     else:
-        old.param_groups[0]["lr"] = 0.025 if "lower" in schedule else 0.4
+        old.param_groups[0]["lr"] = 0.025 if "lower" in schedule else 0.2
     if way == "torch.save":
         torch.save(old.state_dict(), file := io.BytesIO())
         new.load_state_dict(torch.load(io.BytesIO(file.getvalue()), weights_only=True))

@@ -144,6 +144,7 @@ def test_lightning_trains_and_resumes(models: Models, tmp_path: Path) -> None:
 
 
 def hugging_faces_trainer(models: Models, model: Model, folder: Path, **options: Any) -> Any:
+    """With a callback, as programs of 0.5.0 have it."""
     transformers = pytest.importorskip("transformers")
 
     class SaveRows(transformers.TrainerCallback):
@@ -151,7 +152,14 @@ def hugging_faces_trainer(models: Models, model: Model, folder: Path, **options:
             rows = folder / f"checkpoint-{state.global_step}" / "rows"
             save({"model": model}, rows, models.client).result(PATIENCE_S)
 
-    class Trainer(transformers.Trainer):
+    callbacks = [SaveRows()] if isinstance(model.rows, Embedding) else []
+    return new_trainer(transformers.Trainer, model, folder, {"callbacks": callbacks}, **options)
+
+
+def new_trainer(kind: Any, model: Model, folder: Path, arguments_of_kind: Any, **options: Any) -> Any:
+    transformers = pytest.importorskip("transformers")
+
+    class Trainer(kind):
         def evaluate(self, *_: Any, **__: Any) -> dict[str, float]:
             """The first checkpoint is the best."""
             return {"eval_loss": float(self.state.global_step)}
@@ -171,8 +179,7 @@ def hugging_faces_trainer(models: Models, model: Model, folder: Path, **options:
         disable_tqdm=True,
         **options,
     )
-    callbacks = [SaveRows()] if isinstance(model.rows, Embedding) else []
-    return Trainer(model, arguments, train_dataset=SAMPLES, eval_dataset=SAMPLES, callbacks=callbacks)
+    return Trainer(model, arguments, train_dataset=SAMPLES, eval_dataset=SAMPLES, **arguments_of_kind)
 
 
 def test_hugging_faces_trainer_trains_and_resumes(models: Models, tmp_path: Path) -> None:

@@ -25,6 +25,7 @@ from embedps.torch._ranks import Ranks
 from embedps.torch._schedules import FULL_RATE, SAVED_RATE
 from embedps.torch._stand_in import is_stand_in
 from embedps.torch._state_dict import keep_rows
+from embedps.torch._syncing import sync_name
 from embedps.torch._undo import Undo
 from embedps.torch._unpickling import read_metadata, read_plain
 
@@ -213,14 +214,7 @@ class Dense:
     def _write_seal(self, text: bytes) -> None:
         self._store.write(CHECKSUMS, text)
         if self._is_local:
-            # PyTorch syncs its files, but not their names, nor those of the folders that it may have made.
-            parents = Path(self._location, CHECKSUMS).absolute().parents
-            for path in (it for it in parents if os.access(it, os.R_OK | os.W_OK)):
-                descriptor = os.open(path, os.O_RDONLY)
-                try:
-                    os.fsync(descriptor)
-                finally:
-                    os.close(descriptor)
+            sync_name(Path(self._location, CHECKSUMS))
 
     def check(self, ranks: Ranks) -> None:
         """This rank's share of the files."""

@@ -16,6 +16,7 @@ from embedps.torch._modules import RemoteModule
 from embedps.torch._prefetched import Prefetched
 from embedps.torch._pulling import Lookup
 from embedps.torch._pushing import push
+from embedps.torch._read_ahead import Place
 
 Batch = TypeVar("Batch")
 Pulls = dict[Link, Prefetched]
@@ -31,7 +32,8 @@ def prefetch(
     thread too. Lookups find them by ID, so a batch may be moved to another device or, more slowly, split up.
     A lookup of an ID that `ids` did not name warns, and pulls as usual. So do, with no warning,
     an evaluation that follows the batch's step, a lookup whose rows would lack more than `depth` steps, and
-    any lookup once the client has made a restore, or has heard of one.
+    any lookup once the client has made a restore, or has heard of one. After a roll-back, call it anew:
+    a step raises if it would give a batch that was read before then an earlier number.
 
     Args:
         batches: A `DataLoader`, or any iterable. Call `prefetch` anew for each epoch. It reads ahead, so
@@ -62,7 +64,7 @@ def with_pulls(
 ) -> Generator[tuple[Batch, Pulls], None, None]:
     if depth < 1:
         raise ValueError(f"depth must be at least 1, not {depth}")
-    ahead: deque[tuple[Batch, Pulls]] = deque()
+    ahead: deque[tuple[Batch, Pulls, dict[Link, tuple[Place, int]]]] = deque()
     earlier: deque[Buffers] = deque(maxlen=depth)
     for batch in batches:
         given = ids(batch)
@@ -70,7 +72,9 @@ def with_pulls(
         for buffers in earlier:
             buffers.refuse_reuse(last)
         earlier.append(last)
-        ahead.append((batch, _start_pulls(given)))
+        pulls = _start_pulls(given)
+        places = {it: (Place(it.tables), it.connection.batches.reached(it.tables[0].name)) for it in pulls}
+        ahead.append((batch, pulls, places))
         if len(ahead) > depth:
             yield from _serve(*ahead.popleft(), depth)
         for buffers in earlier:
@@ -114,15 +118,19 @@ def _hand_over(pulls: Pulls, depth: int) -> None:
         prefetched.begin(depth)
 
 
-def _serve(batch: Batch, pulls: Pulls, depth: int) -> Iterator[tuple[Batch, Pulls]]:
+def _serve(
+    batch: Batch, pulls: Pulls, places: dict[Link, tuple[Place, int]], depth: int
+) -> Iterator[tuple[Batch, Pulls]]:
     _hand_over(pulls, depth)
+    for link, (place, reached) in places.items():
+        link.read_after = reached if place.is_left() else None
     try:
         yield batch, pulls
     finally:
         for link, prefetched in pulls.items():
             # An abandoned loop may be collected in the middle of a later one.
             if link.prefetched is prefetched:
-                link.prefetched = None
+                link.prefetched = link.read_after = None
         # Their rows are freed before the next pull starts.
         pulls.clear()
 

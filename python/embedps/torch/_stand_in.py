@@ -105,6 +105,9 @@ def _answer(name: str, func: Any, args: Any, kwargs: Any) -> Any:
     if _is_pytorchs_own_use(name):
         with opened(find(StandIn, (args, kwargs))):
             return func(*args, **kwargs)
+    # Lightning's finetuning finds a parameter among an optimizer's by its values.
+    if name == "equal" and caller("filter_on_optimizer", "lightning."):
+        return args[0] is args[1]
     if name in ALIASES:
         return _alias(args[0])
     if name == "__format__":

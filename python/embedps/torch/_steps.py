@@ -261,6 +261,7 @@ def _of_step(optimizer: Any, member: Member, gradients: list[Gradient]) -> list[
     if overflow:
         skip(gradients)
         return []
+    member.link.refuse_stale_batch()
     factor = (-1 if member.group.get("maximize") else 1) / (1 if scale is None else scale)
     rate = rate_factor(optimizer, member.group)
     refuse_doubtful_rate(member.link.held, optimizer, member.group)

@@ -87,6 +87,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [4093: `recover --from` denied that the snapshot had a table which was restored from it](4093-recover-denied-a-restored-table.md)
 - [5603: `purge` deleted the replicas of a shard that the map had lost (L125)](5603-purge-deleted-a-lost-split.md)
 - [5604: `purge` deleted the files of a shard that broke during its question (L126)](5604-purge-did-not-look-again.md)
+- [5610: `recover` loaded an older snapshot over the rows of a node that the catalog had forgotten](5610-recover-missed-a-forgotten-node.md)
+- [5611: `recover` went by whichever address answered first, and restarted a serving shard from a stale node](5611-recover-went-by-the-first-answer.md)
 
 ## Old disks and former members
 
@@ -373,6 +375,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3801: A leader that was elected again forgot its grants](3801-a-leader-that-was-elected-again-forgot-its-grants.md)
 - [5601: Rows expired while a push arrived under a standing grant (L123)](5601-rows-expired-under-a-standing-grant.md)
 - [5602: A split deleted rows whose push was still arriving (L124)](5602-a-split-expired-arriving-rows.md)
+- [5609: Rows expired while their push lay at a paused entry node](5609-rows-expired-beside-a-paused-entry-node.md)
 
 ## Hostile input, tokens and secrets
 

@@ -19,7 +19,10 @@ The hold lingers for as long as the upload took, between 1 and 12 s. A push that
 **Why it is safe.** The argument of [3030](3030-sweeps-lag-behind-waiting-pushes.md) needs only that a sweep lags by the oldest wait. An upload is one more wait, and a longer lag deletes nothing more.
 It does not stop the shard's age, since it may be for another shard. This is an argument and a set of tests, and not an exhaustive model.
 
-**Deleted.** The granted pushes that a leader kept for its own next term ([3801](../bugs/3801-a-leader-that-was-elected-again-forgot-its-grants.md)), and the periodic reports of arrivals.
+**Deleted.** The periodic reports of arrivals.
+
+**A wrong guess.** I also deleted the grants that a leader keeps for its own next term ([3801](../bugs/3801-a-leader-that-was-elected-again-forgot-its-grants.md)), since uploads seemed to cover them. That entry's story failed.
+Its push goes through an entry node, which cannot tell the leader before level 4. So they are back, until no cluster can be at an earlier level.
 
 **Costs.** Beside a slow worker, rows expire later by up to twice its upload's time, on all shards of the nodes that it talks to. A cluster in which no table has `expire_after` sends no notes.
 Until `finalize`, only the node with the connection holds back. A push can still be up to 200 ms too late for a row at the very end of its life.

@@ -49,6 +49,9 @@ pub trait Io {
         patience: Duration,
     ) -> impl Future<Output = Result<Answer, Error>>;
 
+    /// The addresses that the operator has given. They need not be their nodes' names.
+    fn seeds(&self) -> &[Address];
+
     /// The map of any node that the operator has named.
     fn first_map(&self) -> impl Future<Output = Result<Arc<ClusterMap>, Error>>;
 
@@ -101,6 +104,10 @@ impl Io for Admin {
         patience: Duration,
     ) -> Result<Answer, Error> {
         Caller::new(self, routes, shard, patience).insist(op, Some).await
+    }
+
+    fn seeds(&self) -> &[Address] {
+        &self.seeds
     }
 
     async fn first_map(&self) -> Result<Arc<ClusterMap>, Error> {

@@ -9,7 +9,7 @@ use embedps_protocol::peer::{ANNOUNCE_PERIOD, announce_stretch};
 use embedps_protocol::{
     Address, Answer, ClusterId, ClusterMap, Decline, Holder, MapUpdate, NodeReport, Op, ShardId, WorkerMap,
 };
-use futures_util::future::{join, select_ok};
+use futures_util::future::{join, join_all, select_ok};
 use futures_util::stream::{self, StreamExt};
 use tokio::time::{Instant, sleep};
 
@@ -35,8 +35,8 @@ pub struct Survey {
     pub(crate) silences: Silences,
 }
 
-/// The nodes that `recover` must hear though the newest map may lack them. A catalog that was rolled back forgets the nodes that
-/// stay away, and they may return with another line of maps.
+/// The nodes that `recover` must hear though the newest map may lack them. A catalog forgets the nodes that stay away. They may
+/// return with the last copy of a shard, or after a rollback with another line of maps.
 #[derive(Default)]
 struct Rivals {
     nodes: BTreeSet<Address>,
@@ -45,8 +45,9 @@ struct Rivals {
 }
 
 impl Rivals {
-    /// Adds the nodes that have halted a group, and those of the maps of other lines.
+    /// Adds the former nodes, those that have halted a group, and those of the maps of other lines.
     async fn follow(&mut self, io: &impl Io, map: &ClusterMap, reports: &Reports) {
+        self.nodes.extend(map.tombstones.nodes.iter().cloned());
         for loss in reports.values().flat_map(|it| &it.replicas).flat_map(|it| &it.halted) {
             if let Holder::Node(node) = &loss.holder {
                 self.nodes.insert(node.clone());
@@ -67,12 +68,19 @@ impl Survey {
     pub(crate) async fn take(io: &impl Io, question: Op) -> Result<Self, Error> {
         let map = io.first_map().await?;
         // Side by side, so that a node that hangs is waited for only once.
-        let (agreement, survey) = join(io.check_seeds(map.cluster), Self::take_from(io, map, question)).await;
+        let (agreement, survey) =
+            join(io.check_seeds(map.cluster), Self::gather(io, map, question, io.seeds())).await;
         agreement.map(|()| survey)
     }
 
     /// As [`Admin::survey_from`].
-    pub(crate) async fn take_from(io: &impl Io, mut map: Arc<ClusterMap>, question: Op) -> Survey {
+    pub(crate) async fn take_from(io: &impl Io, map: Arc<ClusterMap>, question: Op) -> Survey {
+        let seeds = if question == Op::InspectAncestry { io.seeds() } else { &[] };
+        Self::gather(io, map, question, seeds).await
+    }
+
+    /// The first map may be that of a node which was long away, and lack all that run. So any of the `seeds` may have a newer one.
+    async fn gather(io: &impl Io, mut map: Arc<ClusterMap>, question: Op, mut seeds: &[Address]) -> Survey {
         let (mut reports, mut silences) = (Reports::new(), Silences::new());
         let (mut asked, mut rivals) = (BTreeSet::new(), Rivals::default());
         loop {
@@ -87,7 +95,13 @@ impl Survey {
                 return Survey { map, reports, silences };
             }
             let answers = stream::iter(new).map(|node| inspect(io, node, map.cluster, question.clone()));
-            let answers: Vec<_> = answers.buffer_unordered(PARALLEL_NODES).collect().await;
+            let unlisted = std::mem::take(&mut seeds).iter().filter(|it| !asked.contains(*it));
+            let (answers, of_seeds): (Vec<_>, _) =
+                join(answers.buffer_unordered(PARALLEL_NODES).collect(), inspect_seeds(io, unlisted)).await;
+            let least_version = if question == Op::InspectAncestry { 1 } else { map.version + 1 };
+            rivals.nodes.extend(
+                of_seeds.into_iter().filter(|it| it.map_version >= least_version).map(|it| it.address),
+            );
             for (node, answer) in answers {
                 match answer {
                     Ok(report) => _ = reports.insert(node, report),
@@ -238,6 +252,13 @@ async fn map_within(
         Err(source) if source.is_permanent() => Err(Error::Link { node: node.clone(), source }),
         other => Err(Error::Unreachable(excuse(node, other))),
     }
+}
+
+/// The reports of those that answer, whatever their names are.
+async fn inspect_seeds(io: &impl Io, seeds: impl Iterator<Item = &Address>) -> Vec<NodeReport> {
+    let replies = seeds.map(|seed| io.call(seed, Callee::Seed, Op::Inspect.into(), io.quick()));
+    let report = |reply| if let Ok(Ok(Answer::Report(report))) = reply { Some(*report) } else { None };
+    join_all(replies).await.into_iter().filter_map(report).collect()
 }
 
 async fn inspect(

@@ -156,6 +156,10 @@ impl Io for Terminal {
         Err(Error::TimedOut { what: "a shard", why: format!("shard {shard} does not serve") })
     }
 
+    fn seeds(&self) -> &[Address] {
+        &[]
+    }
+
     async fn first_map(&self) -> Result<Arc<ClusterMap>, Error> {
         self.first_map.borrow().clone().ok_or_else(|| Error::Unreachable("no node has a map".into()))
     }

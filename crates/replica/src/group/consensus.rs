@@ -187,12 +187,16 @@ impl Replica {
             }
         }
         if leads != self.leader.as_ref().map(|leader| leader.term()) {
+            if let Some(leader) = &mut self.leader {
+                self.granted = leader.aging_mut().take_granted();
+            }
             self.end_leadership(cx);
             if let Some(term) = leads {
                 tracing::debug!(shard = %self.shard, term, "elected");
                 cx.out.counters.elections_won += 1;
                 self.elections.note_win(term);
-                self.leader = Some(Leader::new(term, self.log().last().index, cx.now));
+                let leader = Leader::new(term, self.log().last().index, cx.now);
+                self.leader.insert(leader).aging_mut().inherit(std::mem::take(&mut self.granted));
             }
         }
         for message in messages {

@@ -51,6 +51,7 @@ use crate::erasure::Proof;
 use crate::leader::Leader;
 use crate::link::Streak;
 use crate::machine::{Applied, Event, Host, Machine};
+use crate::push::Granted;
 use crate::read::Reads;
 use crate::stage::{EndReason, Stage};
 use crate::storage::Storage;
@@ -70,6 +71,8 @@ pub(crate) struct Replica {
 
     reads: Reads,
     leader: Option<Leader>,
+    /// In its last term as the leader.
+    granted: Granted,
     /// Pushed to it as the leader, since the last announcement.
     pushed_rows: u64,
     streak: Streak,
@@ -131,6 +134,7 @@ impl Replica {
             source: Source::default(),
             setbacks: Setbacks::default(),
             leader: None,
+            granted: Granted::default(),
             takeover: None,
             filling: None,
             parting: Parting::default(),

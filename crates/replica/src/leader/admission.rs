@@ -344,6 +344,7 @@ impl Leader {
                     || self.next.as_ref().is_some_and(|it| it.proposal.pusher() == Some(session))
             },
             uploads: &view.env.uploads,
+            silent_since: view.silent_since(),
             // A child has its parent's, whose indexes are of another log.
             has_older_session: &|| is_child || state.sessions.has_one_opened_before(self.first_index),
             tables_of: &|team| expiring_tables(view, self.tables.at_end(state), team),

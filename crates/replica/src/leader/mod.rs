@@ -122,6 +122,10 @@ impl Leader {
         &self.tables
     }
 
+    pub(crate) fn aging_mut(&mut self) -> &mut Aging {
+        &mut self.aging
+    }
+
     pub(crate) fn steering(&self) -> &Steering {
         &self.steering
     }

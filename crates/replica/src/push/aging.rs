@@ -8,6 +8,9 @@
 //! in line, [awaited](super::awaited) or [still arriving](super::uploads). That wait is the sweep's *lag*. A new leader cannot know how long the last one's clients have waited, so
 //! its lag is endless until they have had their turn, or time to come back. While pushes wait and none gets through, the age stands still too.
 //!
+//! A push may also lie at a voter that was to pass it on, and has fallen silent. Its client then sends it directly within
+//! [`RETRY_PATIENCE`]. So each wait counts as longer by that silence, up to that time.
+//!
 //! A team's push can name only that team's rows. So while it is awaited, only those tables lag, and the age goes on.
 
 use std::collections::BTreeMap;
@@ -39,6 +42,8 @@ pub(crate) struct AgingFacts<'a> {
     pub(crate) in_line: Option<Time>,
     pub(crate) is_in_line: &'a dyn Fn(SessionId) -> bool,
     pub(crate) uploads: &'a Uploads,
+    /// When it last heard the voter that has been silent for longest, if any is.
+    pub(crate) silent_since: Option<Time>,
     /// Whether some session is older than the election. One push of its client does not show that it has sent all again.
     pub(crate) has_older_session: &'a dyn Fn() -> bool,
     /// Those whose rows expire, and that the team may push to.
@@ -46,6 +51,11 @@ pub(crate) struct AgingFacts<'a> {
     /// How many a second must look at, unless no table's rows expire.
     pub(crate) rows: &'a dyn Fn() -> Option<u64>,
 }
+
+/// The granted pushes that had not arrived when a term ended. If the replica leads again, their clients cannot tell it of them,
+/// because their words wait behind those pushes. Nor can an entry node, before level 4.
+#[derive(Default)]
+pub(crate) struct Granted(BTreeMap<Team, Awaited>);
 
 /// Decides when the shard's age may be raised. It lives as long as one term of leadership.
 pub(crate) struct Aging {
@@ -60,6 +70,8 @@ pub(crate) struct Aging {
     awaited: BTreeMap<Team, Awaited>,
     /// Whoever has come by then may have waited at the last leader.
     all_back: Time,
+    /// The last time in which some voter was silent.
+    silence: Range<Time>,
     /// Whether the shard is a child that has opened in this term.
     has_opened: bool,
     /// Since when the oldest of the awaited pushes has waited.
@@ -77,6 +89,7 @@ impl Aging {
             has_ever_taken_push: false,
             awaited: BTreeMap::new(),
             all_back: now + RETRY_PATIENCE,
+            silence: now..now,
             has_opened: false,
             awaited_since: None,
         }
@@ -93,6 +106,16 @@ impl Aging {
         let mut passes_s = lifetimes_s.map(Sweep::pass_s).filter(|pass_s| *pass_s <= MAX_AWAITED_PASS_S);
         // Seconds run a little slow, and a pass may begin at the end of one.
         self.has_opened && passes_s.any(|pass_s| now < self.all_back + SECOND * (pass_s + pass_s / 8 + 2))
+    }
+
+    pub(crate) fn take_granted(&mut self) -> Granted {
+        self.awaited.values_mut().for_each(Awaited::keep_only_granted);
+        Granted(std::mem::take(&mut self.awaited))
+    }
+
+    /// Just after the election.
+    pub(crate) fn inherit(&mut self, granted: Granted) {
+        self.awaited = granted.0;
     }
 
     /// A push has yet to enter the log. See [`Awaited::add`].
@@ -134,6 +157,10 @@ impl Aging {
 
     /// The sweep that is due, if any.
     pub(crate) fn poll(&mut self, now: Time, shard: &AgingFacts) -> Option<Command> {
+        if let Some(since) = shard.silent_since.filter(|_| shard.may_lag) {
+            let is_same = !self.unseen_wait(now).is_zero();
+            self.silence = if is_same { self.silence.start.min(since) } else { since }..now;
+        }
         let sweep = self.last.and_then(Sweep::next_part).or_else(|| self.begin_second(now, shard))?;
         self.last = Some(sweep);
         Some(if self.lag_s == 0 && self.table_lags_s.is_empty() {
@@ -169,13 +196,14 @@ impl Aging {
         let (confined, others): (BTreeMap<_, _>, _) =
             waits.into_iter().partition(|(team, _)| is_confined(team));
         let since = others.into_values().chain(shard.in_line).chain(inherited).min();
-        self.lag_s = since.map_or(0, |since| self.lag_since_s(since));
+        let unseen_s = self.unseen_wait(now).as_secs_f64().ceil() as u32;
+        self.lag_s = since.map_or(0, |since| self.lag_since_s(since)).saturating_add(unseen_s);
         if (has_waiting_push && !self.has_taken_push) || (self.lag_s > 0 && !shard.may_lag) {
             return None;
         }
         self.table_lags_s.clear();
         for (team, since) in confined {
-            let lag_s = self.lag_since_s(since);
+            let lag_s = self.lag_since_s(since).saturating_add(unseen_s);
             for table in (lag_s > self.lag_s).then(|| (shard.tables_of)(team)).into_iter().flatten() {
                 let most_s = self.table_lags_s.entry(table).or_default();
                 *most_s = lag_s.max(*most_s);
@@ -184,6 +212,12 @@ impl Aging {
         (self.second_ends, self.has_taken_push) = (now + SECOND, false);
         let parts = (shard.rows)()?.div_ceil(PART_ROWS).clamp(1, MAX_PARTS) as u8;
         Some(Sweep::first(shard.age_s.saturating_add(1), parts))
+    }
+
+    /// For how long a push may have lain at a silent voter. One that returns has as long again to pass on what it has.
+    fn unseen_wait(&self, now: Time) -> Duration {
+        let wait = |until: Time| (until - self.silence.start).min(RETRY_PATIENCE);
+        if now < self.silence.end + wait(self.silence.end) { wait(now) } else { Duration::ZERO }
     }
 
     fn lag_since_s(&self, since: Time) -> u32 {
@@ -203,6 +237,7 @@ mod tests {
         age_s: 0,
         may_lag: true,
         in_line: None,
+        silent_since: None,
         uploads: NO_UPLOADS,
         is_in_line: &|_| false,
         has_older_session: &|| false,

@@ -142,6 +142,13 @@ impl Awaited {
         }
     }
 
+    /// For the same replica's next term, whose line has no places to keep.
+    pub(super) fn keep_only_granted(&mut self) {
+        self.clients.retain(|_, it| it.grant.is_some());
+        self.clients.values_mut().for_each(|it| it.unserved_since = None);
+        self.others = None;
+    }
+
     /// A push has arrived, whatever becomes of it. If it is the last that its client has told of, no other is on its way.
     pub(super) fn arrived(&mut self, tag: PushTag) {
         if let Some(client) = self.clients.get_mut(&tag.session.key)

@@ -15,7 +15,7 @@ mod unanswered;
 mod uploads;
 pub(crate) mod writers;
 
-pub(crate) use self::aging::{Aging, AgingFacts};
+pub(crate) use self::aging::{Aging, AgingFacts, Granted};
 pub(crate) use self::awaited::{Attempt, Grant};
 pub use self::awaited::{MIN_UPLOAD_BYTES_PER_S, RETRY_PATIENCE};
 pub(crate) use self::bundles::Bundles;

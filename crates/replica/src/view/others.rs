@@ -1,7 +1,7 @@
 //! Which of the other members are there, what they can do, and what they know.
 
 use embedps_protocol::peer::Prospects;
-use embedps_protocol::{Address, Member, ReplicaId, ShardId};
+use embedps_protocol::{Address, Member, ReplicaId, ShardId, Time};
 
 use super::{Peer, Presence, View};
 use crate::consensus::Voters;
@@ -20,6 +20,15 @@ impl<'a> View<'a> {
 
     pub(crate) fn other_voters(self) -> impl Iterator<Item = &'a Member> {
         self.members().voters.iter().filter(move |voter| voter.id != self.meta.id)
+    }
+
+    /// When it last heard the voter that has been silent for longest, if any has been for an election timeout.
+    pub(crate) fn silent_since(self) -> Option<Time> {
+        let heard = |voter: &Member| self.peers.get(voter.id).and_then(|it| it.heard).unwrap_or_default();
+        self.other_voters()
+            .map(heard)
+            .min()
+            .filter(|heard| self.env.now > *heard + self.env.election_timeout())
     }
 
     pub(crate) fn is_present(&self, id: ReplicaId) -> bool {

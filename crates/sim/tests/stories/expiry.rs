@@ -126,6 +126,25 @@ fn a_row_outlives_the_refusal_of_its_pushes() {
     );
 }
 
+/// Its worker sends the push directly only after a while. The row still expires in the end, beside that paused node.
+#[test]
+fn a_row_outlives_a_push_that_lies_at_a_paused_entry_node() {
+    tell(
+        |_| (),
+        |world| {
+            let (mut pusher, [_, entry_node, _]) = (Pusher::new(world), cast(world));
+            pusher.push_for(world, 2 * TROUBLE);
+            world.pause(entry_node);
+            world.run_for(TROUBLE);
+            pusher.push_for(world, PAUSE);
+            pusher.assert_no_push_is_lost(world);
+            world.run_for(2 * TROUBLE);
+            assert_eq!(pusher.row(world), Some(Ok(Answer::Rows(vec![0; 4].into()))), "it is late");
+            world.resume(entry_node);
+        },
+    );
+}
+
 #[test]
 fn a_row_outlives_a_leader_that_cannot_commit() {
     tell(

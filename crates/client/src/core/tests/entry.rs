@@ -10,11 +10,16 @@ const WIDE_NODES: [&str; 12] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"
 impl Story {
     /// Four replica sets of three nodes, each of which leads one shard. Every shard has an open session.
     fn wide() -> Self {
-        let mut story = Self::new(12, Limits::default());
+        Self::wide_with(&SHARDS)
+    }
+
+    /// The same sets, each with a quarter of these shards.
+    fn wide_with(shards: &[u32]) -> Self {
+        let mut story = Self::new(shards.len() as u32, Limits::default());
         let info = NodeInfo::new(String::new(), u64::MAX);
         story.map.nodes = WIDE_NODES.iter().map(|node| ((*node).into(), info.clone())).collect();
         for (shard, placement) in story.map.shards.iter_mut().enumerate() {
-            placement.target = (0..3).map(|at| WIDE_NODES[at * 4 + shard / 3].into()).collect();
+            placement.target = (0..3).map(|at| WIDE_NODES[at * 4 + shard / 3 % 4].into()).collect();
             placement.target.rotate_left(shard % 3);
             let voters = placement.members.voters.iter_mut().zip(&placement.target);
             voters.for_each(|(voter, node)| voter.node = node.clone());
@@ -23,7 +28,7 @@ impl Story {
         (story.running, story.leader.term) = (WIDE_NODES.to_vec(), 0);
         story.core = Core::new(vec!["a".into()], Limits { relay_sets: 4, ..Limits::default() }, 1, story.now);
         story.settle();
-        story.push(&SHARDS, Skip::Nothing).unwrap();
+        story.push(shards, Skip::Nothing).unwrap();
         for open in story.take() {
             let Op::OpenSession { key, .. } = open.1.op else { panic!("{open:?}") };
             story.reply(&open, Ok(Answer::Session(SessionId { index: 1, key })));
@@ -100,6 +105,21 @@ fn pushes_that_an_entry_node_holds_up_go_directly_until_they_are_quick_again() {
         story.answer_all();
         story.push(&SHARDS, Skip::Nothing).unwrap();
     }
+}
+
+/// The leaders keep the rows of such pushes from expiring only for 12 s.
+#[test]
+fn pushes_leave_an_entry_node_in_time_whatever_the_retry_budget() {
+    let shards = Vec::from_iter(0..240);
+    let mut story = Story::wide_with(&shards);
+    story.push(&shards, Skip::Nothing).unwrap();
+    assert!(story.take().iter().all(|(_, request)| request.relay));
+    story.wait_ms(9000);
+    let direct = story.take().into_iter().filter_map(|(_, request)| match request {
+        Request { relay: false, op: Op::Push { shard, .. } | Op::Offer { shard, .. }, .. } => Some(shard.0),
+        _ => None,
+    });
+    assert_eq!(BTreeSet::from_iter(direct).len(), shards.len());
 }
 
 #[test]

@@ -62,7 +62,11 @@ impl Window {
                 }
                 false => flight.way.relay.is_some() && cx.now - self.parts[0].admitted >= cx.relay_patience(),
             };
-            if !flight.is_on_course(cx, self.shard, &way) || (is_held_up && cx.may_retry(Retry::Resend)) {
+            // The leader knows nothing of a push that lies at an entry node, and keeps its rows from expiring only for so long.
+            let is_due = !flight.is_detour && cx.now - self.parts[0].admitted >= cx.longest_pause();
+            if !flight.is_on_course(cx, self.shard, &way)
+                || (is_held_up && (is_due || cx.may_retry(Retry::Resend)))
+            {
                 self.failures += u32::from(flight.is_repeat);
                 self.new_attempt();
             } else if flight.overdue.is_lost() {

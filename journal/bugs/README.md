@@ -497,6 +497,10 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [4081: A repeat swapped the retired table back in](4081-a-repeat-swapped-the-retired-table-back-in.md)
 - [4082: A failed call made an old swap recent](4082-a-failed-call-made-an-old-swap-recent.md)
 - [4083: A cut comes before the check of its folder (open)](4083-a-cut-before-the-check-of-its-folder.md)
+- [5400: The second retry of a drop dropped another job's table](5400-second-retry-of-a-drop.md)
+- [5401: Workers trained a swapped-out table in silence](5401-training-a-swapped-out-table.md)
+- [5402: `alter` reset settings that were not named](5402-alter-reset-other-settings.md)
+- [5403: At level 2, a swap could hit a table that had just got the name](5403-swap-by-name-at-level-2.md)
 
 ## PyTorch
 
@@ -724,6 +728,13 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3334: One table that could not be copied stopped a restarted follower](3334-one-table-stopped-a-restarted-follower.md)
 - [3335: Two teams' followers fenced each other](3335-two-teams-followers-fenced-each-other.md)
 - [4073: A follower refuses its own restored copy](4073-a-follower-refuses-its-own-restored-copy.md)
+- [5404: `follow --overwrite` deleted a trained copy at its next start](5404-overwrite-at-every-start.md)
+- [5405: A follower dropped the copy of a table that nobody had dropped](5405-copy-dropped-without-proof.md)
+- [5406: A copy kept rounding after an exact table had replaced its source](5406-copy-kept-rounding.md)
+- [5407: After a swap, the lag was too low](5407-lag-after-a-swap.md)
+- [5408: A follower made no copy while the node in `--to` was down](5408-follower-needed-its-seeds.md)
+- [5409: A draft held a team's rows outside its quota](5409-draft-beside-a-quota.md)
+- [5410: `follow --prefix movies` left out the table `movies`](5410-prefix-left-out-its-own-name.md)
 
 ## Ray, containers and alerts
 

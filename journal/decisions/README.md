@@ -138,6 +138,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [4842: A node borrows the memory of a new disk's node](4842-borrowed-memory.md)
 - [5023: Cold rows stay in RAM, and there is no tier on SSD](5023-no-tier-on-ssd.md)
 - [5600: An upload belongs to its connection, and not to a leader](5600-an-upload-belongs-to-its-connection.md)
+- [5400: How a retry of a drop, a rename or a swap is told from a new change](5400-retries-of-table-changes.md)
+- [5401: How workers are stopped after a swap](5401-name-fences.md)
 
 ## The log, checkpoints and copies
 

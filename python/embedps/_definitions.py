@@ -4,17 +4,35 @@ import math
 import operator
 from collections.abc import Callable
 from dataclasses import dataclass, field, fields, replace
-from typing import Any, Literal
+from typing import Any, Literal, TypeVar
 
 MAX_DIM = 8192
 
 Wire = Literal["float32", "bfloat16", "int8"]
 Storage = Literal["float32", "float16"]
 State = Literal["float32", "bfloat16"]
+Self = TypeVar("Self", bound="Settings")
+
+
+class Settings:
+    """A dataclass that remembers which fields it was given, since `Table.alter` changes no others."""
+
+    __slots__ = ("_named",)
+    _named: frozenset[str]
+
+    def __new__(cls: type[Self], *values: Any, **named: Any) -> Self:
+        self = super().__new__(cls)
+        positional = [it.name for it in fields(cls) if not it.kw_only]  # type: ignore[arg-type]
+        object.__setattr__(self, "_named", frozenset([*positional[: len(values)], *named]))
+        return self
+
+    def __getstate__(self) -> dict[str, Any]:
+        """Pickles hold the fields alone, as those of earlier releases do."""
+        return vars(self)
 
 
 @dataclass(frozen=True)
-class Optimizer:
+class Optimizer(Settings):
     """Changes a row `w` by its gradient `g`. A row that is not pushed does not change, nor does its state.
 
     Every optimizer starts with `g = clip(g, -max_gradient, max_gradient) + weight_decay * w`, and then,
@@ -84,7 +102,7 @@ class FTRL(Optimizer):
 
 
 @dataclass(frozen=True, kw_only=True)
-class Lifetime:
+class Lifetime(Settings):
     """When rows come and go. An ID without a row reads as its initial value.
 
     Attributes:

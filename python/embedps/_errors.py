@@ -16,7 +16,7 @@ class ConnectError(Error):
 
 
 class TableNotFound(Error):
-    """There is no table of that name, or the table has been dropped since it was opened."""
+    """There is no table of that name, or since it was opened, it was dropped or lost its name to another."""
 
     __module__ = "embedps"
 

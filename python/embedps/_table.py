@@ -1,6 +1,7 @@
 """A table: pull its rows, and push their gradients."""
 
 import math
+import time
 import warnings
 import weakref
 from collections.abc import Mapping
@@ -11,6 +12,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from embedps import _daemons, _native
+from embedps._alterations import plan_alteration
 from embedps._arguments import (
     DEFAULT_TIMEOUT_S,
     Ids,
@@ -34,7 +36,6 @@ from embedps._definitions import (
     State,
     Storage,
     Wire,
-    given_parts,
 )
 from embedps._errors import HugeGradient, TableNotFound
 from embedps._handles import Handle
@@ -59,7 +60,7 @@ class Table:
         self._connection = connection
         self._native = native
         self._name = self._opened_as = native.name
-        self._was_renamed = False
+        self._was_renamed = self._is_clone = False
         # Which of "optimizer" and "init" a call that could have created the table did not give.
         self._left_out: frozenset[str] = frozenset()
         connection.tables.add(weakref.ref(self, connection.tables.discard))
@@ -200,6 +201,7 @@ class Table:
             ValueError: The shape is wrong, a gradient is NaN or infinite, or `batch` is out of order.
             PushError: An earlier push of this thread has failed.
             Fenced: The client no longer holds its writer's name.
+            TableNotFound: The table has been dropped, or another table has taken its name, as in a swap.
             ShardUnavailable: Some shards were still that far behind after `timeout` seconds. Among
                 hundreds of workers, it waits longer for its turn at a shard that is only overloaded.
         """
@@ -234,33 +236,44 @@ class Table:
         optimizer: Optimizer | None = None,
         lifetime: Lifetime | None = None,
         wire: Wire | None = None,
+        evict_at_random: bool = False,
         timeout: float = DEFAULT_TIMEOUT_S,
+        **settings: Any,
     ) -> None:
-        """Replaces what is given, for all workers and while they train. It returns once every shard has it.
+        """Changes the settings that you name and no others, for all workers and while they train.
 
-        Workers that restart with an earlier definition open the table as it now is, and undo nothing.
-        Only the settings that get another value are no longer compared.
+        It returns once every shard has them. Workers that restart with an earlier definition open the table
+        as it now is, and undo nothing. Only the settings that get another value are no longer compared.
 
         Args:
-            optimizer: Of the table's own kind. The state stays, and its `lr` becomes the learning rate.
-            lifetime: It replaces the whole lifetime. Rows that are too old or too many for it are deleted.
+            **settings: Any fields of the table's optimizer or of `Lifetime`, such as `lr` or `expire_after`.
+                The optimizer's state stays. Rows that are too old or too many for the lifetime are deleted.
+            optimizer: Several settings at once, in an optimizer of the table's own kind.
+            lifetime: Likewise. `Lifetime()` turns all of it off.
+            evict_at_random: Lets a first `max_rows` evict rows of a table without an expiry. Such a table has
+                not recorded which rows are cold.
 
         Raises:
-            ValueError: The optimizer is of another kind, for which there is `Client.clone_table`.
+            ValueError: `optimizer` or `lifetime` would also change a setting that it leaves out, or take back
+                one that has changed since this object saw it. Or the optimizer is of another kind, for which
+                there is `Client.clone_table`. Or `max_rows` would evict at random.
             Error: The nodes have no room for the new `max_rows` or `candidates`. Nothing has changed.
 
         Examples:
             >>> users = client.table("users", dim=4)
-            >>> users.alter(lifetime=embedps.Lifetime(expire_after=86_400), wire="bfloat16")
+            >>> users.alter(expire_after=86_400, wire="bfloat16")
             >>> client.table("users", dim=4, wire="float32").wire
             'bfloat16'
         """
-        arguments = {"optimizer": optimizer, "lifetime": lifetime, "wire": wire}
-        if not (given := given_parts(**arguments)):
-            raise TypeError("alter() needs at least one of optimizer=, lifetime= and wire=")
+        deadline = time.monotonic() + as_seconds(timeout)
         native, left_s = self._connection.in_order(as_seconds(timeout))
-        model, aspects = replace(self._definition(), **given), tuple(key in given for key in arguments)
-        self._native = native.alter_table(self._native, model, aspects, left_s)
+        native.tables(left_s)
+        now = Table(self._connection, self._known())
+        present = replace(now._definition(), optimizer=replace(now.optimizer, lr=now.lr))
+        parts = {"optimizer": optimizer, "lifetime": lifetime, "wire": wire}
+        model, names = plan_alteration(self._definition(), present, parts, settings)
+        left_s = max(0.0, deadline - time.monotonic())
+        self._native = native.alter_table(self._native, model, names, evict_at_random, left_s)
 
     def assign(
         self,
@@ -418,6 +431,13 @@ def renew_all(connection: Connection, natives: list[_native.Table]) -> None:
             native = by_origin.get(table._native.origin)
             if native is not None and native.replaces(table._native):
                 table._native = native
+
+
+def promote_clone(connection: Connection, renamed: _native.Table) -> None:
+    """Lets the object from `clone_table` go on under the name that its own client has given it."""
+    for reference in connection.tables.copy():
+        if (table := reference()) is not None and table._is_clone and table._native.id == renamed.id:
+            table._native = renamed
 
 
 def follow_renames(connection: Connection) -> None:

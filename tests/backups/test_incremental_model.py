@@ -97,11 +97,11 @@ class Run:
         self.prune(name := self.any_name())
         table = self.client.table(name)
         expiry = None if table.lifetime.expire_after else 3600
-        table.alter(lifetime=embedps.Lifetime(expire_after=expiry), timeout=PATIENCE_S)
+        table.alter(expire_after=expiry, max_rows=None, timeout=PATIENCE_S)
 
     def expire(self):
         table = self.client.table(name := self.any_name())
-        table.alter(lifetime=embedps.Lifetime(expire_after=1), timeout=PATIENCE_S)
+        table.alter(expire_after=1, max_rows=None, timeout=PATIENCE_S)
         eventually(lambda: table.stats(PATIENCE_S)["rows"] == 0, "all rows to expire")
         table.alter(lifetime=embedps.Lifetime(), timeout=PATIENCE_S)
         self.rows[name] = {}

@@ -105,7 +105,7 @@ def test_max_rows_relieves_a_full_node_within_its_memory_limit(start_cluster: St
         table = client.table("t", 1)
         fill(client, table, 10**7, 100_000)
         assert peak_mib(cluster.nodes[0]) <= 256
-        table.alter(lifetime=Lifetime(max_rows=5000))
+        table.alter(max_rows=5000, evict_at_random=True)
         assert table.stats(PATIENCE_S)["rows"] <= 5000
         assert peak_mib(cluster.nodes[0]) <= 256, "the node has passed its memory limit while it evicted"
 

@@ -36,12 +36,15 @@ def test_a_checkpoint_holds_the_models_table_whatever_it_is_now_called(
 ) -> None:
     trainer = Trainer(client, name)
     with cluster.connect() as operator:
-        rival = operator.clone_table(name, f"{name}-b")
+        operator.clone_table(name, f"{name}-b")
         trainer.train(2)
         operator.table(name).alter(lifetime=embedps.Lifetime(max_rows=1000))
         operator.rename_table(name, f"{name}-b", swap=True)
+        rival = operator.table(name)
         save(trainer.everything(), tmp_path, client).result(PATIENCE_S)
         rival.assign([7], np.ones((1, 4), np.float32)).result(PATIENCE_S)
+        # The load opens the table anew, so that the model may push to it again.
+        load(trainer.everything(), tmp_path, client)
         expected = trainer.train(3)
         load(trainer.everything(), tmp_path, client)
         assert trainer.train(3) == expected and (rival.pull([7]) == 1).all()

@@ -140,16 +140,16 @@ def test_a_table_whose_output_is_unused_takes_no_step(client: embedps.Client, na
     assert found == [[0.5 - it for it in range(50)], [1] * 50, [-0.5] * 50]
 
 
-def test_modules_stay_with_their_tables_through_a_swap_of_names(client: embedps.Client, name: str) -> None:
+def test_a_step_with_a_swapped_out_table_trains_none(client: embedps.Client, name: str) -> None:
     first, _ = Embedding(sums(client, name)), sums(client, f"{name}-other")
     client.rename_table(f"{name}-other", name, swap=True)
     model, ids = nn.ModuleList([first, Embedding(client.table(name))]), torch.tensor([7])
     optimizer = torch.optim.SGD(model.parameters(), 1.0)
     (3 * model[0](ids) + 4 * model[1](ids)).backward()
     assert nn.utils.clip_grad_norm_(model.parameters(), 10) == 5
-    optimizer.step()
-    client.flush()
-    assert [it.table.pull([7]).item() for it in model] == [-3, -4]
+    with pytest.raises(embedps.TableNotFound, match="its name has gone to another table"):
+        optimizer.step()
+    assert [it.table.pull([7]).item() for it in model] == [0, 0]
 
 
 def test_a_wire_may_be_altered_within_a_step(client: embedps.Client, name: str, device: str) -> None:

@@ -75,7 +75,7 @@ def test_a_lifetime_that_was_lifted_deletes_no_rows(
 
     def later(client: embedps.Client) -> None:
         warm_up(table := client.table("t", timeout=PATIENCE_S))
-        bounded = embedps.Lifetime(max_rows=3000)
+        bounded = embedps.Lifetime(max_rows=3000, expire_after=None)
 
         def alter() -> bool:
             # The sound shard is down, and cannot confirm it.

@@ -1,5 +1,6 @@
 """Whatever is altered, a follower spares trained rows, and is level only with an equal copy."""
 
+import re
 import signal
 from pathlib import Path
 
@@ -7,8 +8,18 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster, StartCluster, eventually, pause
-from test_follow import IDS, Follow, assert_level, contents, count_up, follow, in_background, training
+from cluster import PATIENCE_S, StartCluster, eventually, pause
+from test_follow import (
+    IDS,
+    Follow,
+    Follower,
+    assert_level,
+    contents,
+    count_up,
+    follow,
+    in_background,
+    training,
+)
 from test_follow_mistakes import Pair, pair
 from test_rollbacks import reboot_onto, save
 from waiting import elapse
@@ -21,6 +32,12 @@ ROW = np.array([[100, 0.25]], np.float32)
 def train(table: embedps.Table) -> None:
     ids = np.arange(2 * len(IDS))
     table.push(ids, np.full((len(ids), 4), -1e6, np.float32)).result(PATIENCE_S)
+
+
+def advice(follower: Follower) -> list[str]:
+    """The options with which it says that it would take the table over."""
+    version = re.findall(r'--overwrite "t" --overwrite-version (\d+)', follower.error())[-1]
+    return ["--overwrite", "t", "--overwrite-version", version]
 
 
 @pytest.mark.parametrize("restarts", [False, True], ids=["running", "restarted"])
@@ -48,9 +65,9 @@ def test_a_follower_spares_a_copy_that_was_trained_during_an_outage(
     source.wait_healthy()
     if restarts:
         follower = follow(source, destination)
-    assert '--overwrite "t"' in follower.error()
+    options = advice(follower)
     assert contents(destination) == trained
-    assert_level(follow(source, destination, "--overwrite", "t"), source, destination)
+    assert_level(follow(source, destination, *options), source, destination)
 
 
 def test_rows_that_are_under_way_do_not_land_on_a_trained_copy(pair: Pair, follow: Follow) -> None:
@@ -150,24 +167,51 @@ def test_a_follower_keeps_to_the_name_when_a_rollback_undoes_a_swap(
     eventually(lambda: contents(destination) == {key: [1.0] for key in range(10)}, "the first table's rows")
 
 
-def train_and_freeze(destination: Cluster) -> None:
-    with destination.connect() as client:
-        table = client.table("t")
-        table.set_lr(1.0)
-        train(table)
-        table.set_lr(0.0)
-
-
-def test_a_follower_spares_a_copy_that_is_trained_a_second_time(pair: Pair, follow: Follow) -> None:
+@pytest.mark.parametrize("last_rate", [0.0, 1.0])
+def test_no_command_that_took_a_table_over_does_so_again_once_it_is_trained(
+    pair: Pair, follow: Follow, last_rate: float
+) -> None:
     source, destination = pair
-    count_up(source)
-    for arguments in [], ["--overwrite", "t"]:
-        (follower := follow(source, destination, *arguments)).wait_until_level()
+    for cluster in pair:
+        count_up(cluster)
+    options = ["--overwrite", "t"]
+    for _ in range(2):
+        assert_level(follower := follow(source, destination, *options), source, destination)
         follower.kill()
-        train_and_freeze(destination)
-    trained = contents(destination)
-    assert '--overwrite "t"' in follow(source, destination).error()
-    assert contents(destination) == trained
+        with pytest.raises(embedps.PushError, match="is a follower's copy"), destination.connect() as client:
+            train(client.table("t"))
+        with destination.connect() as client:
+            (table := client.table("t")).set_lr(1.0)
+            train(table)
+            table.set_lr(last_rate)
+        trained = contents(destination)
+        options = advice(follow(source, destination, *options))
+        assert contents(destination) == trained
+
+
+def test_an_exact_table_replaces_a_copy_that_was_altered_to_round(pair: Pair, follow: Follow) -> None:
+    source, destination = pair
+    with source.connect() as client, destination.connect() as server:
+        table = client.table("t", 2, wire="int8")
+        follow(source, destination).wait_until_level()
+        table.alter(wire="bfloat16")
+        eventually(lambda: server.table("t").wire == "bfloat16", "the copy to be altered")
+        client.table("exact", 2, seed=table.seed).load(ROW + 0.001)
+        client.rename_table("exact", "t", swap=True)
+        eventually(lambda: server.table("t").wire == "float32", "the copy to be replaced")
+        assert server.table("t").pull([0]).tolist() == (ROW + 0.001).tolist()
+
+
+def test_the_lag_counts_from_a_swap_until_the_copy_has_the_new_table(pair: Pair, follow: Follow) -> None:
+    source, destination = pair
+    with source.connect() as client, destination.connect() as server:
+        client.table("t", 1, seed=0)
+        (follower := follow(source, destination, "t")).wait_until_level()
+        for version in range(1, 5):
+            client.table("next", 1, seed=0).load(np.full((1, 1), version))
+            client.rename_table("next", "t", swap=True)
+            follower.wait_until_level()
+            assert server.table("t").pull([0]).item() == version
 
 
 def test_a_follower_keeps_a_once_trained_copy_whose_wire_it_alters(pair: Pair, follow: Follow) -> None:
@@ -177,7 +221,7 @@ def test_a_follower_keeps_a_once_trained_copy_whose_wire_it_alters(pair: Pair, f
         (follower := follow(source, destination)).wait_until_level()
         follower.kill()
         server.table("t").set_lr(1.0)
-        (follower := follow(source, destination, "--overwrite", "t")).wait_until_level()
+        (follower := follow(source, destination, *advice(follow(source, destination)))).wait_until_level()
         follower.kill()
         table.alter(wire="float32")
         table.assign([7], ROW).result(PATIENCE_S)

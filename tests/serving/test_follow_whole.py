@@ -2,6 +2,7 @@
 
 from pathlib import Path
 from threading import Event
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster, eventually
 from test_follow import IDS, Follow, assert_level, contents, count_up, follow, going_back, in_background
 from test_follow_mistakes import Pair, pair
+from test_rollbacks import reboot_onto, save
 
 __all__ = ["follow", "pair"]  # fixtures
 
@@ -71,9 +73,9 @@ def test_only_a_followers_own_copy_goes_with_its_source(
 ) -> None:
     source, destination = pair
     other, arguments = start_cluster(1, replicas=1), ["--prefix", "a.", *train_token(destination, tmp_path)]
-    kept = {"a.stays", "a.trained", "a.premade", "a.recreated", "b.outside"}
+    kept = {"a.stays", "a.renamed", "a.trained", "a.premade", "a.recreated", "b.outside"}
     with source.connect() as trainer, destination.connect() as server, other.connect() as stranger:
-        for name in *kept, "a.dropped", "a.renamed":
+        for name in *kept, "a.dropped":
             trainer.table(name, 4).load(np.ones((9, 4)))
         server.table(
             "a.premade",
@@ -87,7 +89,7 @@ def test_only_a_followers_own_copy_goes_with_its_source(
             (follower := follow(cluster, destination, name)).wait_until_level(name)
             follower.kill()
         follower = follow(source, destination, *arguments)
-        for name in {*kept, "a.dropped", "a.renamed"} - {"b.outside"}:
+        for name in {*kept, "a.dropped"} - {"b.outside"}:
             follower.wait_until_level(name)
         follower.kill()
         server.table("a.trained").set_lr(1.0)
@@ -95,17 +97,74 @@ def test_only_a_followers_own_copy_goes_with_its_source(
         server.table("a.recreated", 4, optimizer=embedps.SGD(0.0)).load(np.ones((9, 4)))
         if runs:
             follower = follow(source, destination, *arguments)
-        for name in kept - {"a.stays"}:
+        for name in kept - {"a.stays", "a.renamed"}:
             trainer.drop_table(name)
         trainer.rename_table("a.renamed", "b.renamed")
         trainer.drop_table("a.dropped")
         if not runs:
             follower = follow(source, destination, *arguments)
-        eventually(lambda: not names(destination) & {"a.dropped", "a.renamed"}, "the copies to go")
+        eventually(lambda: "a.dropped" not in names(destination), "the copy to go")
         # By the time that a later one has gone too, all the others have been judged.
         trainer.drop_table("a.stays")
         eventually(lambda: "a.stays" not in names(destination), "the last copy to go")
     assert names(destination) == {*kept, "a.foreign"} - {"a.stays"}
+
+
+@pytest.mark.parametrize("has_team_token", [False, True], ids=["secret", "team"])
+def test_a_copy_outlives_a_rename_of_its_source_and_shows_as_behind(
+    pair: Pair, follow: Follow, tmp_path: Path, has_team_token: bool
+) -> None:
+    """The new name is outside the prefix, so to the team's token the table looks dropped."""
+    source, destination = pair
+    (token := tmp_path / "token").write_text(source.run("token", "--role", "read", "--prefix", "a.").stdout)
+    arguments = ["--from-token-file", str(token)] if has_team_token else ["--prefix", "a."]
+    with source.connect() as trainer:
+        trainer.table("a.t", 1).load(np.ones((1, 1)))
+        (follower := follow(source, destination, *arguments)).wait_until_level("a.t")
+        trainer.rename_table("a.t", "b.t")
+        eventually(lambda: "stays at --to" in follower.log.read_text(), "the follower to keep it")
+        assert contents(destination, "a.t") == {0: [1.0]} and follower.metric("lag_seconds", "a.t") == np.inf
+        trainer.drop_table("b.t")
+    eventually(lambda: not names(destination), "the copy to go")
+
+
+def test_a_copy_stays_if_its_sources_disks_go_back_unnoticed(pair: Pair, follow: Follow) -> None:
+    source, destination = pair
+    volumes = save(source.nodes)
+    count_up(source)
+    (follower := follow(source, destination)).wait_until_level()
+    follower.kill()
+    source.nodes[0].stop()
+    reboot_onto(volumes)
+    source.wait_healthy()
+    follower = follow(source, destination)
+    eventually(lambda: "may be the last copy" in follower.log.read_text(), "the follower to keep it")
+    assert len(contents(destination)) == len(IDS)
+
+
+def test_a_table_under_a_quota_leaves_no_draft(pair: Pair, follow: Follow) -> None:
+    source, destination = pair
+    destination.run("quota", "ads.", "1MiB")
+    with source.connect() as trainer:
+        trainer.table("ads.t", 4).load(np.ones((9, 4)))
+    assert 'under the quota for "ads."' in follow(source, destination).error()
+    assert not names(destination)
+
+
+def test_copies_come_and_go_while_the_nodes_that_the_follower_was_given_are_down(
+    start_cluster: StartCluster, follow: Follow
+) -> None:
+    source, destination = start_cluster(shards=1), start_cluster(shards=1)
+    count_up(source)
+    given = [SimpleNamespace(address=cluster.nodes[0].address) for cluster in (source, destination)]
+    (follower := follow(*given)).wait_until_level()
+    with source.connect() as trainer:
+        for cluster in source, destination:
+            cluster.nodes[0].kill()
+        trainer.table("new", 1, timeout=PATIENCE_S)
+        trainer.drop_table("t", PATIENCE_S)
+    follower.wait_until_level("new")
+    eventually(lambda: names(destination) == {"new"}, "the other copy to go")
 
 
 def test_a_copy_stays_if_a_recover_has_lost_its_source(pair: Pair, follow: Follow) -> None:
@@ -143,11 +202,11 @@ def test_followers_of_two_prefixes_take_their_own_tables(pair: Pair, follow: Fol
     with source.connect() as trainer:
         trainer.table("exp.t", 2)
         followers = {it: follow(source, destination, "--prefix", it) for it in ("rank.", "ads.")}
-        for name in "t", "u":
+        for name in "t", "":
             for prefix, follower in followers.items():
                 trainer.table(prefix + name, 2).load(np.ones((3, 2)))
                 assert_level(follower, source, destination, prefix + name)
-    assert names(destination) == {"rank.t", "rank.u", "ads.t", "ads.u"}
+    assert names(destination) == {"rank.t", "rank.", "ads.t", "ads."}
 
 
 def test_a_copy_that_is_restored_in_place_is_still_replaced_and_dropped(

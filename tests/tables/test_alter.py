@@ -1,6 +1,7 @@
 """Tables are altered and renamed while workers go on with them, or restart with the definitions they know."""
 
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -27,6 +28,43 @@ def test_the_optimizer_gets_new_constants_and_keeps_its_state(client: embedps.Cl
     table.push([7], 100 * ONE).result(PATIENCE_S)
     assert table.pull([7]).item() == pytest.approx(-1 - 0.5 * 4 / 5)
     assert (table.lr, table.optimizer) == (0.5, embedps.Adagrad(lr=0.5, max_gradient=4.0))
+
+
+def test_an_alteration_changes_only_the_settings_that_it_names(client: embedps.Client, name: str) -> None:
+    lifetime = embedps.Lifetime(max_rows=1000, evict="lfu", admit_after=3)
+    stale = client.table(name, 4, optimizer=embedps.Adam(0.1, beta1=0.5), lifetime=lifetime)
+    (table := client.table(name)).set_lr(0.001)
+    table.alter(max_rows=2000)
+    implying: list[tuple[dict[str, Any], str]] = [
+        ({"optimizer": replace(stale.optimizer, max_gradient=10)}, "lr from 0.001 to 0.1"),
+        ({"optimizer": stale.optimizer}, "lr from 0.001 to 0.1"),
+        ({"optimizer": embedps.Adam(0.001)}, "beta1 from 0.5 to 0.9"),
+        ({"lifetime": embedps.Lifetime(expire_after=60)}, "admit_after from 3 to 1"),
+        ({"lifetime": replace(stale.lifetime, expire_after=60)}, "max_rows from 2000 to 1000"),
+    ]
+    for arguments, effect in implying:
+        with pytest.raises(ValueError, match=f"would also change {effect}"):
+            stale.alter(**arguments)
+    stale.alter(max_gradient=10, expire_after=60)
+    assert (stale.lr, stale.optimizer) == (0.001, embedps.Adam(0.001, beta1=0.5, max_gradient=10))
+    assert stale.lifetime == replace(lifetime, max_rows=2000, expire_after=60)
+    stale.alter(lifetime=replace(stale.lifetime, expire_after=None))
+    stale.alter(max_rows=None)
+    assert client.table(name).lifetime == embedps.Lifetime(admit_after=3)
+
+
+def test_a_first_max_rows_evicts_at_random_only_if_that_is_asked_for(
+    cluster: Cluster, client: embedps.Client, name: str
+) -> None:
+    (table := client.table(name, 1)).load(np.ones((10_000, 1)))
+    with pytest.raises(ValueError, match=r"10000 rows .* at random"):
+        table.alter(max_rows=5000)
+    assert "at random" in cluster.run("tables", "alter", name, "--max-rows=5000", check=False).stderr
+    table.alter(max_rows=20_000)
+    assert table.stats()["rows"] == 10_000
+    table.alter(max_rows=None)
+    cluster.run("tables", "alter", name, "--max-rows=5000", "--evict-at-random")
+    assert table.stats()["rows"] <= 5000
 
 
 def test_a_worker_that_restarts_gets_the_table_as_it_is(
@@ -76,6 +114,7 @@ def test_a_wrong_alteration_changes_nothing(client: embedps.Client, name: str) -
     table = client.table(name, **FIRST)
     wrong: list[tuple[dict[str, Any], type[Exception], str]] = [
         ({}, TypeError, "at least one"),
+        ({"beta1": 0.5}, TypeError, "cannot change"),
         ({"lifetime": 60}, TypeError, "embedps.Lifetime"),
         ({"wire": "float8"}, ValueError, "wire must be"),
         ({"optimizer": embedps.Adam(lr=1.0), "wire": "int8"}, ValueError, "keep its kind"),
@@ -117,6 +156,32 @@ def test_workers_and_writers_stay_with_a_renamed_table(
         assert worker.table(f"{name}-new").pull([7]).item() == -3 and name not in worker.tables()
 
 
+@pytest.mark.parametrize("by", ["a swap", "two renames", "a rename and a clone"])
+def test_no_push_is_saved_in_a_table_whose_name_has_gone_to_another(
+    cluster: Cluster, client: embedps.Client, name: str, by: str
+) -> None:
+    """The worker is idle meanwhile, so its first push knows nothing of the change."""
+    table, old = client.table(name, **FIRST), f"{name}-old"
+    table.push([7], ONE).result(PATIENCE_S)
+    with cluster.connect() as operator:
+        if by == "a swap":
+            operator.rename_table(operator.clone_table(name, old), name, swap=True)
+        else:
+            renamed = operator.rename_table(name, old)
+            clone = operator.clone_table(old, f"{name}-new" if by == "two renames" else name)
+            operator.rename_table(clone, name)
+            renamed.push([8], ONE).result(PATIENCE_S)
+    with pytest.raises(embedps.PushError, match="another table has taken the name"):
+        table.push([7], ONE).result(PATIENCE_S)
+    for call in lambda: table.set_lr(2.0), lambda: table.alter(lr=2.0), lambda: table.push([7], ONE):
+        with pytest.raises(embedps.TableNotFound, match=f'is now "{old}"'):
+            call()
+    client.table(name).push([7], ONE).result(PATIENCE_S)
+    assert [it.pull([7]).item() for it in (table, client.table(name))] == [-1, -2]
+    with pytest.raises(embedps.PushError):
+        client.flush()
+
+
 def test_the_old_name_is_not_created_anew_until_it_is_freed(client: embedps.Client, name: str) -> None:
     client.table(name, **FIRST).push([7], ONE).result(PATIENCE_S)
     client.table(f"{name}-taken", **FIRST)
@@ -135,11 +200,11 @@ def test_after_a_swap_a_job_saves_and_restores_its_own_table(
     cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
 ) -> None:
     ours, theirs = client.table(name, **FIRST), client.table(f"{name}-b", **FIRST)
-    client.push_many({ours: ([7], ONE), theirs: ([7], 10 * ONE)})
+    client.push_many({ours: ([7], ONE), theirs: ([7], 10 * ONE)}).result(PATIENCE_S)
     with cluster.connect() as operator:
         operator.rename_table(name, f"{name}-b", swap=True)
     client.snapshot(tmp_path, tables=[ours]).result(PATIENCE_S)
-    client.push_many({ours: ([7], ONE), theirs: ([7], 10 * ONE)})
+    client.push_many({client.table(ours.name): ([7], ONE), client.table(theirs.name): ([7], 10 * ONE)})
     client.restore(tmp_path)
     assert (ours.name, ours.pull([7]).item()) == (f"{name}-b", -1)
     assert (theirs.name, theirs.pull([7]).item()) == (name, -20)

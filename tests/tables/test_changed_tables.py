@@ -26,7 +26,7 @@ def test_a_full_cluster_refuses_a_clone_and_is_relieved_by_max_rows(start_cluste
         table.alter(lifetime=embedps.Lifetime(max_rows=2 * held))
     assert list(client.tables()) == ["stream"] and rows(cluster) == held
 
-    table.alter(lifetime=embedps.Lifetime(max_rows=held // 2))
+    table.alter(max_rows=held // 2, evict_at_random=True)
     assert count(table, IDS + UNSEEN).exception(PATIENCE_S) is None
     assert table.lookup(IDS + UNSEEN)[1].all()
     eventually(lambda: held // 3 < rows(cluster) <= held // 2, "the status to show the evictions")
@@ -48,7 +48,7 @@ def test_a_catalog_without_rows_of_its_own_lets_max_rows_relieve_a_full_node(
         full.resume()
     with cluster.connect() as client:
         table = client.table("stream")
-        table.alter(lifetime=embedps.Lifetime(max_rows=held // 2))
+        table.alter(max_rows=held // 2, evict_at_random=True)
         assert held // 3 < table.stats(PATIENCE_S)["rows"] <= held // 2
         count(table, IDS + UNSEEN).result(PATIENCE_S)
 

@@ -1,5 +1,6 @@
 """Each change of a table that returns has happened exactly once, whatever another client does meanwhile."""
 
+import re
 import threading
 from collections.abc import Callable
 from contextlib import suppress
@@ -161,10 +162,15 @@ def test_a_swap_that_timed_out_is_completed_once_and_swallows_no_other(
             filled(builder, "next-table", 3)
             elapse(0.2, "the bound on a pull's staleness")
         if meanwhile == "another's drop":
-            with pytest.raises(embedps.Error, match="has changed nothing"):
-                swap(client)
+            for _ in range(2):
+                with pytest.raises(embedps.Error, match="has changed nothing"):
+                    swap(client)
             assert live(client) == 2
-        swap(client)
+            meant = client.table("next-table")
+            for _ in range(2):
+                client.rename_table(meant, "live-table", swap=True)
+        else:
+            swap(client)
         assert live(client) == {"nothing": 2, "other swaps": 1}.get(meanwhile, 3)
 
 
@@ -279,11 +285,15 @@ def test_the_repeat_of_a_drop_spares_another_clients_namesake(
         if namesake != "none":
             filled(cleaner if namesake == "its own" else builder, "t", 2)
         if namesake == "another's":
-            with pytest.raises(embedps.Error, match="has changed nothing"):
-                drop(PATIENCE_S)
+            with cluster.connect() as reconnected:
+                for client in cleaner, cleaner, reconnected:
+                    with pytest.raises(embedps.Error, match="has changed nothing"):
+                        client.drop_table("t", PATIENCE_S)
             assert builder.table("t").pull([0]).item() == 2
-        drop(PATIENCE_S)
+        cleaner.drop_table(cleaner.table("t") if namesake == "another's" else "t", PATIENCE_S)
         assert not builder.tables()
+        filled(builder, "t", 3)
+        drop(PATIENCE_S)
 
 
 def test_a_delayed_swap_spares_a_table_that_has_got_the_other_name(
@@ -311,3 +321,39 @@ def test_a_delayed_swap_spares_a_table_that_has_got_the_other_name(
         release.set()
         eventually(lambda: not held.is_set(), "the answer to the late request")
         assert live(second) == 3
+
+
+def run_until_it_shows(cluster: Cluster, command: list[str], has_happened: Callable[[], bool]) -> None:
+    """The command fails, since a shard cannot confirm the change."""
+    (other,) = (it for it in cluster.nodes if it is not cluster.catalog_leader())
+    other.pause()
+    while not has_happened():
+        assert cluster.run(*command, "--timeout=1s", check=False).returncode
+    other.resume()
+
+
+def test_a_command_that_is_run_again_does_not_swap_back(start_cluster: StartCluster) -> None:
+    command = ["tables", "rename", "next-table", "live-table", "--swap"]
+    with (cluster := start_cluster(2, replicas=1)).connect() as client:
+        filled(client, "live-table", 1)
+        new = filled(client, "next-table", 2)
+        run_until_it_shows(cluster, command, lambda: client.tables()["live-table"].seed == new.seed)
+        for expected in 2, 1:
+            cluster.run(*command)
+            assert live(client) == expected
+
+
+def test_a_command_that_is_run_again_drops_a_new_table_only_by_its_id(start_cluster: StartCluster) -> None:
+    command = ["tables", "drop", "t"]
+    with (cluster := start_cluster(2, replicas=1)).connect() as job:
+        filled(job, "t", 1)
+        run_until_it_shows(cluster, command, lambda: not job.tables())
+        filled(job, "t", 2)
+        for _ in range(2):
+            (option,) = re.findall(r"--id \d+", cluster.run(*command, check=False).stderr)
+        assert job.table("t").pull([0]).item() == 2
+        cluster.run(*command, *option.split())
+        filled(job, "t", 3)
+        assert "nothing was changed" in cluster.run(*command, *option.split(), check=False).stderr
+        cluster.run(*command)
+        assert not job.tables()

@@ -26,7 +26,11 @@ def test_a_train_token_drops_no_table_that_was_swapped_in_before_finalize(
     follower.kill()
     with destination.connect() as owner, Holder(destination, "").connect() as job:
         owner.table("pretrained", 4, optimizer=embedps.SGD(0.0)).load(np.ones((9, 4)))
-        owner.rename_table("pretrained", "t", swap=True)
+        with pytest.raises(embedps.Error, match="embedps upgrade finalize"):
+            owner.rename_table("pretrained", "t", swap=True)
+        # Of the swaps by name, only those with a draft are made before level 3.
+        owner.rename_table("pretrained", draft := "_follow/other@0")
+        owner.rename_table("t", draft, swap=True)
         for _ in "before", "after":
             with suppress(embedps.Error):
                 job.drop_table("t", PATIENCE_S)
@@ -34,3 +38,24 @@ def test_a_train_token_drops_no_table_that_was_swapped_in_before_finalize(
             eventually(
                 lambda: "level 4" in destination.run("upgrade", "finalize", check=False).stdout, "finalize"
             )
+
+
+@pytest.mark.isolated
+def test_a_copy_from_before_finalize_goes_with_its_source(
+    start_cluster: StartCluster, follow: Follow, tmp_path: Path
+) -> None:
+    destination = open_folders(start_cluster, unpack("level-2", tmp_path), TRAINED, 3)
+    source = start_cluster(1, replicas=1)
+    with source.connect() as trainer, destination.connect() as server:
+        trainer.table("early", 4)
+        (follower := follow(source, destination)).wait_until_level("early")
+        follower.kill()
+        eventually(
+            lambda: "level 4" in destination.run("upgrade", "finalize", check=False).stdout, "finalize"
+        )
+        trainer.table("late", 4)
+        follow(source, destination).wait_until_level("late")
+        trainer.drop_table("early")
+        trainer.drop_table("late")
+        eventually(lambda: "late" not in server.tables(), "the later copy to go")
+        eventually(lambda: "early" not in server.tables(), "the earlier copy to go")

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -80,6 +81,8 @@ enum Sign {
     Connected,
     PartOfAnswer,
     Answer,
+    /// With the version of the map that the response has shown.
+    Response(u64),
 }
 
 /// What the requests to one node share.
@@ -151,15 +154,20 @@ impl Links {
 
     /// For a caller that may have any number of requests at once, with large answers. It times out only when `pulse` has
     /// stopped for `silence`: no byte of the answer has come, or none from the node while it waits for its turn.
+    ///
+    /// It also returns the version of the map that the response has shown.
     pub(crate) async fn ask_in_turn(
         &self,
         (node, cluster): (&Address, ClusterId),
         (question, relay): (Question, bool),
         pulse: &Pulse,
         silence: Duration,
-    ) -> Reply {
-        let peer = self.peer(node);
-        let hear = |_| {
+    ) -> (Reply, u64) {
+        let (peer, map_version) = (self.peer(node), AtomicU64::new(0));
+        let hear = |sign| {
+            if let Sign::Response(shown) = sign {
+                return map_version.store(shown, Ordering::Relaxed);
+            }
             let now = Instant::now();
             pulse.beat(now);
             peer.pulse.beat(now);
@@ -187,7 +195,7 @@ impl Links {
         if reply.is_err() && !relay {
             self.note_silence(node, pulse);
         }
-        reply
+        (reply, map_version.into_inner())
     }
 
     /// The node has kept this request waiting. That counts unless it has answered others meanwhile.
@@ -330,6 +338,7 @@ impl Links {
             let Ok(response) = read else { continue };
             let response = response?;
             if response.id == id {
+                hear(Sign::Response(response.map_version));
                 let mut idle = lock(&self.idle);
                 if idle.len() == MAX_IDLE_CONNECTIONS {
                     idle.remove(0);

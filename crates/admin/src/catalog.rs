@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_protocol::{
-    Address, Answer, ClusterId, ClusterMap, Decline, MapUpdate, NodeState, Op, Prefix, ShardId,
+    Address, Answer, ClusterId, ClusterMap, Decline, MapUpdate, NodeState, Op, Prefix, ShardId, WorkerMap,
 };
+use embedps_table::{Rate, Table};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::ask::{Question, Reply, SLOW, excuse};
@@ -183,6 +184,26 @@ impl Admin {
     /// One that holds every change made before the call.
     pub async fn latest_map(&self) -> Result<Arc<ClusterMap>, Error> {
         self.latest_map_within(self.any_map().await?, CATALOG_PATIENCE).await
+    }
+
+    /// Likewise, through the nodes that a worker knows. The given addresses may be long gone.
+    pub async fn latest_map_behind(
+        &self,
+        known: &WorkerMap,
+        patience: Duration,
+    ) -> Result<Arc<ClusterMap>, Error> {
+        self.latest_map_within(self.map_behind(known, patience).await?, patience).await
+    }
+
+    /// Does nothing unless the table still has this version.
+    pub async fn set_rate_of_version(
+        &self,
+        map: Arc<ClusterMap>,
+        table: &Table,
+        rate: Rate,
+    ) -> Result<(), Error> {
+        let op = Op::SetRate { id: table.id, version: table.version, rate };
+        self.ask_catalog(map, op, Instant::now() + CATALOG_PATIENCE).await.map(drop)
     }
 
     pub(crate) async fn latest_map_within(

@@ -75,6 +75,8 @@ pub struct FeedPage {
     pub begins: bool,
     /// For the next read.
     pub feed: Feed,
+    /// The shard knew of no change of the tables that a map of this version lacks.
+    pub map_version: u64,
 }
 
 impl Feed {
@@ -165,7 +167,7 @@ impl Feed {
                         }
                     }
                     loop {
-                        let (reply, node) = tokio::select! {
+                        let ((reply, map_version), node) = tokio::select! {
                             biased;
                             Some(replied) = requests.next() => replied,
                             () = pulse.stopped_for(late_after) => {
@@ -187,7 +189,7 @@ impl Feed {
                                     (feed.seen, feed.bookmark) = (Some(claim), Some(page.next));
                                     feed.reads = feed.reads.wrapping_add(1);
                                     feed.turn_to(&node, shard, &voters);
-                                    Some(FeedPage { page, begins, feed })
+                                    Some(FeedPage { page, begins, feed, map_version })
                                 };
                                 return Ok(feeds.into_iter().zip(pages).map(read).collect());
                             }
@@ -334,7 +336,8 @@ async fn barrier_of(
     let (began, links) = (Instant::now(), &admin.links);
     let ask = async |node: &Address, relay: bool, silence| {
         let (op, pulse) = (Question::new(&map.ranges, Op::Barrier { shard }), Pulse::new());
-        let mut asking = pin!(links.ask_in_turn((node, map.cluster), (op, relay), &pulse, silence));
+        let mut asking =
+            pin!(async { links.ask_in_turn((node, map.cluster), (op, relay), &pulse, silence).await.0 });
         let reply = tokio::select! {
             biased;
             reply = &mut asking => reply,

@@ -1,10 +1,11 @@
 //! The handle through which every command reaches a cluster. Each command's file adds its own methods.
 
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use embedps_client::Client;
 use embedps_net::{Credentials, TwoClusters};
-use embedps_protocol::{Address, ClusterId, ShardId, SignedClaim, WorkerMap};
+use embedps_protocol::{Address, ClusterId, ClusterMap, ShardId, SignedClaim, WorkerMap};
 
 use crate::ask::Links;
 use crate::{Error, MIN_PATIENCE};
@@ -15,12 +16,14 @@ pub struct Admin {
     pub(crate) links: Links,
     /// See [`Self::reading_for`].
     reader: Option<Client>,
+    /// The last that a seed has given. Its nodes stand in for the seeds if those fail while a command runs.
+    pub(crate) last_map: Mutex<Option<Arc<ClusterMap>>>,
 }
 
 impl Admin {
     /// `addresses` are any of the cluster's nodes.
     pub fn new(addresses: Vec<Address>, credentials: Credentials) -> Self {
-        Self { seeds: addresses, links: Links::new(credentials), reader: None }
+        Self { seeds: addresses, links: Links::new(credentials), reader: None, last_map: Mutex::default() }
     }
 
     /// It then reads no rows that lack a push which a shard has acknowledged to this client.

@@ -102,7 +102,7 @@ impl ParkedTable {
         } else {
             // Shards refuse a restored table whose rows they lack, unless it counts as a new one.
             let origin = if accepts_gaps { self.table.id } else { self.table.origin };
-            let table = Table { origin, former_names: Vec::new(), ..table };
+            let table = Table { origin, former_names: Vec::new(), fence: Default::default(), ..table };
             return Ok(Ruling::Adopt(table.into()));
         };
         Err(Error::Invalid(format!("cannot adopt {:?}: {why}", self.last_name)))

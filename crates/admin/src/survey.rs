@@ -185,8 +185,21 @@ impl Admin {
         self.check_seeds(map.cluster).await.map(|()| map)
     }
 
-    /// The map of whichever given node answers first. Until one has, nobody knows how far away they are.
+    /// That of a given node or, once none of them answers, of any node that their last map has listed.
     pub(crate) async fn map_of_any_seed(&self) -> Result<Arc<ClusterMap>, Error> {
+        let last_map = || self.last_map.lock().expect("nothing panics under it");
+        let map = match self.ask_seeds_for_map().await {
+            Err(error @ Error::Unreachable(_)) => {
+                let Some(known) = last_map().as_deref().and_then(WorkerMap::of) else { return Err(error) };
+                self.map_behind(&known, SLOW).await?
+            }
+            other => other?,
+        };
+        Ok(last_map().insert(map).clone())
+    }
+
+    /// The map of whichever answers first. Until one has, nobody knows how far away they are.
+    async fn ask_seeds_for_map(&self) -> Result<Arc<ClusterMap>, Error> {
         let asking =
             self.seeds.iter().map(|node| map_within(self, node, Callee::Seed, SLOW)).collect::<Vec<_>>();
         let mut answers = stream::iter(asking).buffer_unordered(PARALLEL_NODES);

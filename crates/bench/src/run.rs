@@ -132,7 +132,9 @@ impl Rig {
         // Of several parts none knows when the others are done with the run's own tables, so they stay.
         let empty_name = (job.workload == Workload::Empty).then(|| empty_table_name(&oracle_name));
         for name in empty_name.iter().chain([&oracle_name]).filter(|_| part.count == 1) {
-            if let Err(error) = cluster.runtime.block_on(auditor.drop_table(name, job.call_timeout())) {
+            if let Err(error) =
+                cluster.runtime.block_on(auditor.drop_table(name.as_str(), job.call_timeout()))
+            {
                 eprintln!("the table {name} is left behind: {error}");
             }
         }

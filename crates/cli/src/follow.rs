@@ -30,6 +30,9 @@ pub(crate) struct Follow {
     /// Replace the rows of this table at --to, though it is no follower's copy; repeat it for several
     #[arg(long, value_name = "TABLE")]
     overwrite: Vec<String>,
+    /// The version of such a table, if it has been a copy before; the follower's error names it
+    #[arg(long = "overwrite-version", value_name = "N", requires = "overwrite")]
+    overwrite_versions: Vec<u64>,
     /// A file with a token for --from; a read token is enough [default: $EMBEDPS_TOKEN]
     #[arg(long, value_name = "FILE")]
     from_token_file: Option<PathBuf>,
@@ -57,6 +60,7 @@ pub(crate) async fn run(args: Follow) -> Outcome {
         from,
         to,
         overwrite,
+        overwrite_versions,
         from_token_file,
         to_token_file,
         wire,
@@ -68,7 +72,8 @@ pub(crate) async fn run(args: Follow) -> Outcome {
     let (metrics, stop) = (Metrics::default(), stop_signal()?);
     let shown = metrics.clone();
     serve_metrics(http, move || shown.text()).await?;
-    let options = Options { from, to, tables, prefix, overwrite, interval, wire, storage };
+    let options =
+        Options { from, to, tables, prefix, overwrite, overwrite_versions, interval, wire, storage };
     // It may be ended at any moment, so there is nothing to finish.
     tokio::select! {
         Err(error) = embedps_follow::follow(options, &metrics) => Err(error.into()),

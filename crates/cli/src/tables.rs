@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use clap::{Args, Subcommand, value_parser};
 use embedps_admin::{Admin, ParkedTable, Status, parked_text, tables_text};
+use embedps_client::Subject;
 use embedps_export::{Cloned, Job, Target};
 use embedps_net::Credentials;
 use embedps_table::{
@@ -38,6 +39,9 @@ enum Action {
         /// Delete the parked table that has this ID or last name instead
         #[arg(long)]
         parked: bool,
+        /// Drop it only if it has this ID; needed if an earlier run has failed, and another table has the name by now
+        #[arg(long, conflicts_with = "parked")]
+        id: Option<u64>,
     },
     /// Give a table that `recover` has parked a name again; it has no expiry or max_rows unless they are given
     Adopt {
@@ -65,6 +69,9 @@ enum Action {
         name: String,
         #[command(flatten)]
         settings: Settings,
+        /// Let --max-rows evict rows of a table without a lifetime, which does not know the cold ones from the warm
+        #[arg(long, requires = "max_rows")]
+        evict_at_random: bool,
     },
     /// Copy a table's rows and optimizer state into a new one, while it is trained
     Clone {
@@ -87,7 +94,7 @@ enum Action {
         #[command(flatten)]
         settings: Settings,
     },
-    /// Give a table another name; workers that have it open go on with it
+    /// Give a table another name; workers that have it open go on with it, until another table takes its old name
     Rename {
         /// The table's name
         name: String,
@@ -96,6 +103,9 @@ enum Action {
         /// Give the table that has the new name the old one, in the same step
         #[arg(long)]
         swap: bool,
+        /// Rename it only if it has this ID; needed if an earlier run has failed, and this one might be its repeat
+        #[arg(long)]
+        id: Option<u64>,
     },
 }
 
@@ -138,7 +148,7 @@ pub(crate) async fn run(Tables { cluster, timeout, action }: Tables) -> Outcome 
             let Status { tables, parked, .. } = connection.cluster.admin()?.status().await?;
             show(tables_text(&tables) + &parked_text(&parked))
         }
-        Action::Drop { name, parked: true } => {
+        Action::Drop { name, parked: true, .. } => {
             let ParkedTable { id, last_name, .. } = owner(connection.cluster)?.discard(&name).await?;
             show(format_args!("The parked table {id}, which was {last_name:?}, has been dropped.\n"))
         }
@@ -171,12 +181,11 @@ pub(crate) async fn run(Tables { cluster, timeout, action }: Tables) -> Outcome 
             owner(connection.cluster)?.confirm(&name, false).await?;
             show(format_args!("The lifetime of {name:?} has been confirmed.\n"))
         }
-        Action::Drop { name, parked: false } => {
-            let done = |()| format!("The table {name:?} has been dropped.");
-            connection.run(async |job| job.client.drop_table(&name, timeout).await.map(done)).await
+        Action::Drop { name, parked: false, id } => {
+            connection.run(async |job| drop_table(job, &name, id).await).await
         }
-        Action::Alter { name, settings } => {
-            connection.run(async |job| alter(job, &name, &settings).await).await
+        Action::Alter { name, settings, evict_at_random } => {
+            connection.run(async |job| alter(job, &name, &settings, evict_at_random).await).await
         }
         Action::Clone { name, new_name, dim, optimizer, storage, state, settings } => {
             let target = |old: TableSpec| {
@@ -192,8 +201,8 @@ pub(crate) async fn run(Tables { cluster, timeout, action }: Tables) -> Outcome 
             };
             connection.run(async |job| clone(job, &name, target).await).await
         }
-        Action::Rename { name, new_name, swap } => {
-            connection.run(async |job| rename(job, &name, &new_name, swap).await).await
+        Action::Rename { name, new_name, swap, id } => {
+            connection.run(async |job| rename(job, &name, &new_name, swap, id).await).await
         }
     }
 }
@@ -203,9 +212,17 @@ fn owner(cluster: Cluster) -> Outcome<Admin> {
     cluster.admin()
 }
 
-async fn alter(Job { client, patience, .. }: &Job<'_>, name: &str, settings: &Settings) -> Outcome<String> {
+async fn alter(job: &Job<'_>, name: &str, settings: &Settings, evicts_at_random: bool) -> Outcome<String> {
+    let Job { client, patience, .. } = job;
     if settings.aspects() == Aspects::NONE {
         return Err("give a setting to change; `embedps tables alter --help` lists them".into());
+    }
+    if settings.max_rows.is_some() && !evicts_at_random {
+        let table = client.open_table(name, *patience).await?;
+        let altered = settings.apply(table.spec)?;
+        embedps_export::check_first_capacity(job, &table, &altered)
+            .await
+            .map_err(|error| format!("{error:#}"))?;
     }
     let alter = |table: &Table| -> Outcome<Alteration> {
         Ok(Alteration { aspects: settings.aspects(), model: settings.apply(table.present_spec())? })
@@ -226,17 +243,37 @@ async fn clone(
     Ok(format!("Cloned {rows} rows of {name:?} into {:?}.", table.name))
 }
 
-async fn rename(
-    Job { client, patience, .. }: &Job<'_>,
-    name: &str,
-    new_name: &str,
-    swap: bool,
-) -> Outcome<String> {
-    match client.rename_table(name, new_name, swap, *patience).await {
+/// The table with the ID of `--id`, as if it had been opened under the first of these names. It must have one of them.
+async fn with_id(job: &Job<'_>, id: Option<u64>, names: &[&str]) -> Outcome<Option<Table>> {
+    let Some(id) = id else { return Ok(None) };
+    let mut tables = job.client.tables(job.patience).await?.into_iter();
+    match tables.find(|it| it.origin.0 == id && names.contains(&&*it.name)) {
+        Some(table) => Ok(Some(Table { name: names[0].into(), ..table })),
+        None => Err(format!(
+            "no table {:?} has the ID {id}, so nothing was changed; see `embedps tables`",
+            names[0]
+        )
+        .into()),
+    }
+}
+
+async fn drop_table(job: &Job<'_>, name: &str, id: Option<u64>) -> Outcome<String> {
+    let table = with_id(job, id, &[name]).await?;
+    job.client.drop_table(table.as_ref().map_or(name.into(), Subject::Opened), job.patience).await?;
+    Ok(format!("The table {name:?} has been dropped."))
+}
+
+async fn rename(job: &Job<'_>, name: &str, new_name: &str, swap: bool, id: Option<u64>) -> Outcome<String> {
+    let table = with_id(job, id, &[name, new_name]).await?;
+    match job
+        .client
+        .rename_table(table.as_ref().map_or(name.into(), Subject::Opened), new_name, swap, job.patience)
+        .await
+    {
         Err(embedps_client::Error::Unavailable(outages)) if swap => {
             let why = embedps_client::abridge(&outages);
-            return Err(format!("{why}; the swap may have happened or may yet, and a second one would undo it, so see `embedps tables` \
-                 once the cluster serves").into());
+            return Err(format!("{why}; the swap may have happened or may yet. The same command completes it if this user runs it on \
+                 this machine, and elsewhere it would undo it").into());
         }
         other => other?,
     };

@@ -36,12 +36,16 @@ pub enum Error {
     NoSuchTable(String),
     #[error("table {old:?} has been renamed to {new:?}; open that, or drop {old:?} to free the name")]
     TableRenamed { old: String, new: String },
-    /// With a name that the call concerns, and what has happened since.
     #[error(
-        "this call has changed nothing: the same call for {0:?} has timed out earlier and may have taken effect, and {1}; look at the \
-         tables, and call again to make the change anew"
+        "the table that was opened as {old:?} is now {new:?}, and its name has gone to another table; restart the worker, or open \
+         the table that you mean by its name"
     )]
-    MayBeRepeat(String, &'static str),
+    NameTaken { old: String, new: String },
+    /// With a name that the call concerns, what has happened since, and how to make a new change.
+    #[error(
+        "this call has changed nothing: the same call for {name:?} has failed earlier and may have taken effect, and {since}; {way_out}"
+    )]
+    MayBeRepeat { name: String, since: &'static str, way_out: String },
     #[error("there already is a table {0:?}; choose another name, or first drop or rename that table")]
     TableExists(String),
     #[error("table {0:?} has been dropped; create it or open it again by its name")]
@@ -75,6 +79,12 @@ impl Error {
     pub(crate) fn of_missing(table: &Table, known: &TableSet) -> Self {
         let error = if known.successor(table).is_some() { Self::TableRestored } else { Self::TableDropped };
         error(table.name.clone())
+    }
+
+    /// Fails if the name under which the table was opened has gone to another.
+    pub(crate) fn refuse_displaced(table: &Table, known: &TableSet) -> Result<(), Self> {
+        let taken = |now: &Table| Err(Self::NameTaken { old: table.name.clone(), new: now.name.clone() });
+        known.displaced(table).map_or(Ok(()), taken)
     }
 
     /// Whether it says that the client no longer holds its writer's name.

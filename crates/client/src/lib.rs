@@ -23,7 +23,7 @@ pub use error::{Error, Outage, abridge};
 pub use limits::Limits;
 pub use plan::{Edit, GradientMatrix, Gradients, Keys, Layout, Lent, PullPlan, Pulled, PushPlan, Rows};
 pub use report::{Outcome, PushReport};
-pub use socket::{Ack, Caller, Client, Config, Home, Losses, Prefetch, RowMatrix, catch_panic};
+pub use socket::{Ack, Caller, Client, Config, Home, Losses, Prefetch, RowMatrix, Subject, catch_panic};
 
 /// For what a step looks up several times for each shard, with cold caches. Its order is the same in every run.
 type QuickMap<K, V> = indexmap::IndexMap<K, V, rustc_hash::FxBuildHasher>;

@@ -156,7 +156,8 @@ async fn try_cut(job: &Job<'_>, names: Option<&[String]>, notes: Notes) -> Resul
     let cuts = hold(job, key, &shards, Box::pin(cutting)).await?;
     let even = Ranges::even(cuts.len());
     let is_split = cuts.iter().any(|(owner, _)| even.of(owner.shard) != Some(owner.range));
-    let level = if is_split { Level::SECOND } else { Level::of_tables(&tables) }.max(reached);
+    let level =
+        if is_split { Level::SECOND } else { Level::of_specs(tables.iter().map(|it| &it.spec)) }.max(reached);
     let cuts =
         cuts.into_iter().map(|(owner, cut)| (ShardRange::new(owner.shard, owner.range), cut)).collect();
     let origins = tables.iter().map(|table| table.origin).collect();

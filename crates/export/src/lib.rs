@@ -44,7 +44,7 @@ mod store;
 mod subject;
 
 pub use self::backup::SnapshotBackup;
-pub use self::capacity::check_load;
+pub use self::capacity::{check_first_capacity, check_load};
 pub use self::clone::{Cloned, Target, clone_table};
 pub use self::cut::{Ticket, cut};
 pub use self::export::export;

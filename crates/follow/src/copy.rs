@@ -24,9 +24,10 @@ use embedps_table::Changes;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::PATIENCE;
 use crate::budget::{Allowance, Place, ROUND_BYTES};
 use crate::drafts::put_in_place;
-use crate::ends::{Ends, PATIENCE};
+use crate::ends::Ends;
 use crate::error::Error;
 use crate::leftovers::{LISTING_PERIOD, Search};
 use crate::metrics::Meter;
@@ -56,6 +57,8 @@ pub(crate) struct Copy<'a> {
     /// When the records of shards without news were last saved.
     refreshed_at: Instant,
     place: Place,
+    /// The newest of the source's that came with a page.
+    shown_map_version: u64,
 }
 
 /// One of the source's.
@@ -119,6 +122,7 @@ impl<'a> Copy<'a> {
             saved_at: now,
             refreshed_at: now,
             place,
+            shown_map_version: 0,
         })
     }
 
@@ -143,10 +147,10 @@ impl<'a> Copy<'a> {
             if self.pair.is_draft() && level_at.is_some() {
                 return self.finish_draft().await;
             }
-            self.meter.set_level_at(
-                level_at.filter(|_| !self.pair.rounds && !self.pair.is_draft()),
-                self.pair.basis,
-            );
+            let level_at = level_at.filter(|_| !self.pair.rounds && !self.pair.is_draft());
+            if level_at.is_none() || self.was_current().await? {
+                self.meter.set_level_at(level_at, self.pair.basis);
+            }
             if self.pair.rounds {
                 self.meter.complain(Error::Rounds { table: self.pair.original.name.clone() });
             }
@@ -168,6 +172,18 @@ impl<'a> Copy<'a> {
         let Pair { table, original, outgoing, .. } = &self.pair;
         self.ends.adopt(table);
         put_in_place(self.client, table, &original.name, outgoing.as_ref()).await
+    }
+
+    /// Whether the pages so far are of the table that had the name when they were read. They are read by its ID, and a swap
+    /// returns only once every shard would show the map that has it.
+    async fn was_current(&mut self) -> Result<bool, Error> {
+        if self.ends.source.map().version < self.shown_map_version {
+            self.ends.source_has_changed.notify_one();
+            if self.ends.source.map_as_of(self.shown_map_version, HEARTBEAT).await?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(self.is_current())
     }
 
     fn has_more(&self) -> bool {
@@ -263,7 +279,7 @@ impl<'a> Copy<'a> {
         for Read { request, began, allowance, result } in reads {
             let shard = self.shards.get_mut(&request.shard).expect("it was asked");
             (shard.is_reading, shard.has_more) = (false, false);
-            let FeedPage { page, begins, feed } = match result {
+            let FeedPage { page, begins, feed, map_version } = match result {
                 Ok(page) => page,
                 // The map will soon say so too.
                 Err(error) if matches!(*error, Refused(Refusal::TableDropped(_)) | Split { .. }) => continue,
@@ -273,6 +289,7 @@ impl<'a> Copy<'a> {
                 }
             };
             changes.extend(&page, self.pair.original.spec.dim, self.ends.options.wire)?;
+            self.shown_map_version = self.shown_map_version.max(map_version);
             self.meter.count_page(page.batch.len(), begins);
             if begins && (shard.has_begun || !self.pair.is_new) {
                 (shard.feed.bookmark, shard.leftovers) = (None, Leftovers::Possible);

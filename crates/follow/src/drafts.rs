@@ -6,10 +6,12 @@
 
 use embedps_admin::{Admin, Import};
 use embedps_client::{Client, Edit};
+use embedps_protocol::Level;
 use embedps_protocol::copies::{FROZEN, draft_name, is_draft_of};
 use embedps_table::{Table, TableEdit, TableSpec};
 
-use crate::ends::{Ends, PATIENCE};
+use crate::PATIENCE;
+use crate::ends::Ends;
 use crate::error::Error;
 use crate::metrics::Meter;
 use crate::record::{self, Note};
@@ -23,8 +25,21 @@ impl Ends {
         TableSpec { wire, storage, ..TableSpec::new(dim, FROZEN, init, seed) }
     }
 
-    pub(crate) async fn create_draft(&self, client: &Client, original: &Table) -> Result<Table, Error> {
-        let level = self.destination_admin.latest_map().await?.level;
+    /// Returns the destination's level, if a copy may have this name. No quota covers a draft's, so it would hold the team's rows unbounded.
+    pub(crate) async fn admit_draft(&self, name: &str) -> Result<Level, Error> {
+        let map = self.destination_map().await?;
+        match map.quotas.keys().find(|prefix| prefix.covers(name)) {
+            Some(prefix) => Err(Error::UnderQuota { table: name.into(), prefix: prefix.clone() }),
+            None => Ok(map.level),
+        }
+    }
+
+    pub(crate) async fn create_draft(
+        &self,
+        client: &Client,
+        original: &Table,
+        level: Level,
+    ) -> Result<Table, Error> {
         let name = draft_name(&original.name, embedps_net::random() as u32, level);
         Ok(client.create_table(&name, self.spec_of_copy(original), PATIENCE).await?)
     }

@@ -1,8 +1,12 @@
 //! The two clusters, and which table at the destination may hold the copy of one at the source.
 //!
 //! A follower overwrites and deletes rows. So it takes only a table that a follower has recorded as its copy, that the user has given
-//! up by name, or that is empty and cannot be trained. A copy that is given a learning rate is a copy no more. And it never takes
-//! the table of which its source is a copy. It replaces a whole table only if a follower has made that, or the user has given it up.
+//! up, or that is empty and cannot be trained. A copy that is given a learning rate is a copy no more, and no copy can be trained
+//! without that. And it never takes the table of which its source is a copy. It replaces a whole table only if a follower has made
+//! that, or the user has given it up.
+//!
+//! A command may be run again at any time. So a name gives up a table only until a follower has written under it. From then on the
+//! user must also give the table's version, which taking it over changes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
@@ -10,20 +14,18 @@ use std::time::Duration;
 
 use embedps_admin::{Admin, Owner};
 use embedps_client::Error::{NoSuchTable, Refused, TableRenamed};
-use embedps_client::{Client, Config, Keys};
-use embedps_protocol::copies::{FROZEN, drafted_name, is_frozen, is_made_by_follower};
-use embedps_protocol::{ClusterId, HistoryId, MAX_STALENESS, Prefix, ShardId};
-use embedps_table::{Alteration, Aspects, Storage, Table, TableSpec, Wire, name_hash};
+use embedps_client::{Client, Config};
+use embedps_protocol::copies::{FROZEN, LOCKED_RATE, drafted_name, is_frozen, reserves_draft_name};
+use embedps_protocol::{ClusterId, ClusterMap, HistoryId, Level, MAX_STALENESS, Prefix, ShardId};
+use embedps_table::{NamedSettings, SettingSet, Storage, Table, TableSpec, Wire, name_hash};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
+use crate::PATIENCE;
 use crate::budget::RoundBudget;
 use crate::error::Error;
 use crate::orders::Pool;
-use crate::record::{self, Note, Record};
-
-/// How long a follower waits for either cluster before it complains, and tries again.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(15);
+use crate::record::{self, Note, Record, Source, read_records};
 
 /// Of a table at the destination.
 #[derive(PartialEq)]
@@ -31,7 +33,6 @@ enum Standing {
     /// It is a follower's, or the user has given it up.
     Copy,
     Empty,
-    Occupied,
 }
 
 /// What the destination has under a table's name.
@@ -55,6 +56,8 @@ pub struct Options {
     pub prefix: Option<Prefix>,
     /// Tables at the destination whose rows may be replaced, though no follower has written them.
     pub overwrite: Vec<String>,
+    /// The versions that those must have, if a follower has written under their names before.
+    pub overwrite_versions: Vec<u64>,
     /// How often each shard is asked.
     pub interval: Duration,
     /// The form in which rows leave the source.
@@ -77,6 +80,8 @@ pub(crate) struct Ends {
     pub(crate) last_look: tokio::sync::Mutex<LastLook>,
     /// The [tags](record::tag) of the tables that it has taken as copies. They stay so if a `recover` loses their records.
     pub(crate) adopted: Mutex<BTreeSet<u32>>,
+    /// A shard has shown a newer map than the follower has.
+    pub(crate) source_has_changed: tokio::sync::Notify,
     pub(crate) source_admin: Arc<Admin>,
     pub(crate) destination_admin: Arc<Admin>,
 }
@@ -86,7 +91,8 @@ impl Ends {
     pub(crate) fn follows(&self, name: &str) -> bool {
         let named = &self.options.tables;
         (named.is_empty() || named.iter().any(|it| it == name))
-            && self.prefix.as_ref().is_none_or(|prefix| prefix.covers(name))
+            && self.options.prefix.as_ref().is_none_or(|prefix| prefix.begins(name))
+            && self.source_admin.prefix().is_none_or(|prefix| prefix.covers(name))
             && !is_internal(name)
     }
 
@@ -130,6 +136,7 @@ impl Ends {
                 Err(
                     error @ (Error::UnfitCopy { .. }
                     | Error::Occupied(_)
+                    | Error::Reclaimed { .. }
                     | Error::Client(NoSuchTable(_) | TableRenamed { .. })),
                 ) => {
                     if !self.has_followed(name).await? {
@@ -219,8 +226,7 @@ impl Ends {
         if !(original.spec.altered.wire && self.rounds(original, &copy)) {
             return Ok(copy);
         }
-        let alteration =
-            Alteration { aspects: Aspects { wire: true, ..Aspects::NONE }, model: original.spec };
+        let alteration = NamedSettings { settings: SettingSet::named(&["wire"]), model: original.spec };
         client.tables(PATIENCE).await?;
         let before = client.map();
         match client.alter_table(&copy, alteration, PATIENCE).await {
@@ -245,9 +251,9 @@ impl Ends {
         };
         // First, since the advice on a flaw is to drop the table.
         let standing = self.standing(destination, &copy).await?;
-        if standing == Standing::Occupied {
-            return Err(Error::Occupied(name.clone()));
-        }
+        // The operator may mend a wire that was altered, but one that suited an earlier source is a flaw.
+        let is_wire_altered = original.spec.altered.union(copy.spec.altered).wire
+            && !self.was_of_another(destination, original, &copy).await?;
         let unfit = |flaw| Err(Error::UnfitCopy { table: name.clone(), flaw });
         let flaw = if copy.spec.dim != dim {
             "has another dim"
@@ -257,7 +263,7 @@ impl Ends {
             "has another storage than --storage"
         } else if ![Storage::Float32, self.options.storage.unwrap_or(storage)].contains(&copy.spec.storage) {
             "would round the rows, since its storage has fewer bits than at --from and --storage does not ask for that"
-        } else if self.rounds(original, &copy) && !original.spec.altered.union(copy.spec.altered).wire {
+        } else if self.rounds(original, &copy) && !is_wire_altered {
             "would round the rows that are pulled, since it has another wire than at --from and --wire does not ask for that"
         } else if copy.spec.expire_after_s.is_some() {
             return unfit("lets rows expire by itself");
@@ -265,12 +271,13 @@ impl Ends {
             return unfit("evicts rows by itself");
         } else if standing == Standing::Empty && copy.present_spec().optimizer != FROZEN {
             // A job that has only just begun has yet to push its first row.
-            return Err(Error::Occupied(name.clone()));
+            return Err(refusal(&copy, &self.records_of(destination, &copy).await?));
         } else {
             return Ok(Found::Fit(copy));
         };
         let is_given_up = self.options.overwrite.contains(name) && is_frozen(&copy);
-        let is_ours = is_made_by_follower(&copy)
+        let is_ours = reserves_draft_name(&copy)
+            && is_frozen(&copy)
             && first_record(destination, name)
                 .await?
                 .is_some_and(|it| it.source == self.source.map().cluster);
@@ -280,12 +287,22 @@ impl Ends {
         unfit(flaw)
     }
 
+    /// Whether the copy was made of an earlier table of that name, or a follower has begun to replace it.
+    async fn was_of_another(
+        &self,
+        destination: &Client,
+        original: &Table,
+        copy: &Table,
+    ) -> Result<bool, Error> {
+        let noted = Source::read(destination, self.source.map().cluster, &copy.name).await?;
+        let outgoing = read_records(destination, &[Note::Outgoing.id(&copy.name)]).await?[0];
+        Ok(noted.is_some_and(|it| it.origin != original.origin) || outgoing.is_some_and(|it| it.is_of(copy)))
+    }
+
+    /// Fails if the table has rows of its own.
     async fn standing(&self, destination: &Client, table: &Table) -> Result<Standing, Error> {
         let is_adopted = self.adopted.lock().expect("nothing panics under it").contains(&record::tag(table));
-        if is_adopted
-            || self.options.overwrite.contains(&table.name)
-            || self.is_recorded_copy(destination, table).await?
-        {
+        if is_adopted || self.may_overwrite(table, &self.records_of(destination, table).await?) {
             return Ok(Standing::Copy);
         }
         if !self.has_rows(destination, table).await? {
@@ -294,14 +311,48 @@ impl Ends {
         // The rows may be those of a follower that has just begun, whose record did not show yet.
         sleep(MAX_STALENESS).await;
         destination.tables(PATIENCE).await?;
-        Ok(if self.is_recorded_copy(destination, table).await? { Standing::Copy } else { Standing::Occupied })
+        let records = self.records_of(destination, table).await?;
+        if self.may_overwrite(table, &records) { Ok(Standing::Copy) } else { Err(refusal(table, &records)) }
     }
 
-    /// Any record will do, since a shard of the destination may have lost its own.
-    async fn is_recorded_copy(&self, destination: &Client, table: &Table) -> Result<bool, Error> {
+    /// Any of the records will do, since a shard of the destination may have lost its own.
+    fn may_overwrite(&self, table: &Table, records: &[Record]) -> bool {
+        let Options { overwrite, overwrite_versions, .. } = &self.options;
+        let is_meant = !was_followed(table, records) || overwrite_versions.contains(&table.version);
+        records.iter().any(|record| record.is_of(table) || table.rate == LOCKED_RATE)
+            || (overwrite.contains(&table.name) && is_meant)
+    }
+
+    /// Those under its name.
+    async fn records_of(&self, destination: &Client, table: &Table) -> Result<Vec<Record>, Error> {
         let shards = (0..self.source.map().shards.len() as u32).map(|shard| Record::id(&table.name, shard));
         let ids = Vec::from_iter(shards.chain([Note::Outgoing.id(&table.name)]));
-        Ok(read_records(destination, &ids).await?.iter().flatten().any(|record| record.is_of(table)))
+        Ok(read_records(destination, &ids).await?.into_iter().flatten().collect())
+    }
+
+    /// Gives a copy that could be trained as it is the [`LOCKED_RATE`], and then fails, so that the copy is judged anew.
+    /// A record under its name must have been saved.
+    pub(crate) async fn lock_rate(&self, copy: &Table) -> Result<(), Error> {
+        if is_frozen(copy) || copy.rate == LOCKED_RATE {
+            return Ok(());
+        }
+        let map = self.destination_map().await?;
+        // An earlier release would apply the gradients at that rate, and so train nothing in silence.
+        if map.level < Level::FOURTH {
+            return Ok(());
+        }
+        tracing::info!(
+            "table {:?} at --to had the learning rate {}, and now takes no gradients until it is given one",
+            copy.name,
+            copy.rate.lr
+        );
+        self.destination_admin.set_rate_of_version(map, copy, LOCKED_RATE).await?;
+        Err(Error::Changed(copy.name.clone()))
+    }
+
+    /// The whole and the latest.
+    pub(crate) async fn destination_map(&self) -> Result<Arc<ClusterMap>, Error> {
+        Ok(self.destination_admin.latest_map_behind(&self.destination.map(), PATIENCE).await?)
     }
 
     async fn has_rows(&self, destination: &Client, table: &Table) -> Result<bool, Error> {
@@ -318,18 +369,20 @@ impl Ends {
     }
 }
 
-async fn first_record(client: &Client, name: &str) -> Result<Option<Record>, Error> {
-    Ok(read_records(client, &[Record::id(name, 0)]).await?[0])
+fn was_followed(table: &Table, records: &[Record]) -> bool {
+    !records.is_empty() || reserves_draft_name(table)
 }
 
-/// What followers into this cluster have saved under these IDs.
-pub(crate) async fn read_records(client: &Client, ids: &[u64]) -> Result<Vec<Option<Record>>, Error> {
-    let map = client.map();
-    let Some(table) = map.tables.named(record::TABLE).filter(|it| it.spec == record::SPEC) else {
-        return Ok(vec![None; ids.len()]);
-    };
-    let rows = client.pull_many(&[Keys { table, ids }], PATIENCE).await?.to_vec(0);
-    Ok(rows.chunks(record::FLOATS).map(Record::decode).collect())
+/// For a table that may have been trained.
+fn refusal(table: &Table, records: &[Record]) -> Error {
+    if was_followed(table, records) {
+        return Error::Reclaimed { table: table.name.clone(), version: table.version };
+    }
+    Error::Occupied(table.name.clone())
+}
+
+async fn first_record(client: &Client, name: &str) -> Result<Option<Record>, Error> {
+    Ok(read_records(client, &[Record::id(name, 0)]).await?[0])
 }
 
 /// Whether it is the name of the followers' records, or of a draft.

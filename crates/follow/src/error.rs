@@ -1,7 +1,7 @@
 //! What ends a follower, or makes it try again.
 
 use embedps_client::Outcome;
-use embedps_protocol::Refusal;
+use embedps_protocol::{Prefix, Refusal};
 
 use crate::record;
 
@@ -21,11 +21,21 @@ pub enum Error {
     )]
     Swapped(String),
     #[error(
-        "table {0:?} at --to has rows or an optimizer, and is not recorded as a follower's copy, or its optimizer or \
-         learning rate has been changed since. Check that nobody has trained it, and that --from and --to are not swapped. \
-         To replace its rows with those at --from, and delete all others, add --overwrite {0:?}"
+        "table {0:?} at --to has rows or an optimizer, and is not recorded as a follower's copy. Check that nobody has trained it, and \
+         that --from and --to are not swapped. To replace its rows with those at --from, and delete all others, add --overwrite {0:?}"
     )]
     Occupied(String),
+    #[error(
+        "table {table:?} at --to is no longer the copy that a follower wrote: it has been replaced, or its optimizer or learning rate \
+         has been changed. Check that nobody has trained it. To replace its rows with those at --from, and delete all others, give \
+         --overwrite {table:?} --overwrite-version {version}"
+    )]
+    Reclaimed { table: String, version: u64 },
+    #[error(
+        "table {table:?} would be under the quota for \"{prefix}\" at --to, which needs a max_rows, and a copy evicts nothing. Lift \
+         that quota with `embedps quota`, or leave this table out, with --prefix or by naming the others"
+    )]
+    UnderQuota { table: String, prefix: Prefix },
     #[error("{0}")]
     Unfit(String),
     #[error("table {table:?} at --to {flaw}; drop it there, and it is made anew")]
@@ -65,8 +75,8 @@ impl Error {
     pub(crate) fn of_edit(table: &str, error: embedps_client::Error) -> Self {
         let embedps_client::Error::Refused(refusal) = error else { return error.into() };
         Self::Unfit(format!(
-            "--to refuses to rename or drop a copy of table {table:?}: {refusal}. If its nodes or that copy are of \
-             release 0.4.0 or earlier, upgrade the nodes, or give the follower the cluster's secret"
+            "--to refuses to rename or drop a copy of table {table:?}: {refusal}. If that copy was begun \
+             before the cluster had level 3, give the follower the cluster's secret"
         ))
     }
 
@@ -78,7 +88,10 @@ impl Error {
 
     /// Whether one table at the destination cannot be used until somebody acts, though others may.
     pub(crate) fn is_unfit_copy(&self) -> bool {
-        matches!(self, Self::UnfitCopy { .. } | Self::Occupied(_))
+        matches!(
+            self,
+            Self::UnfitCopy { .. } | Self::Occupied(_) | Self::Reclaimed { .. } | Self::UnderQuota { .. }
+        )
     }
 
     /// Whether the destination has refused a push for lack of memory or disk space, or would.

@@ -14,12 +14,13 @@ use embedps_protocol::{Prefix, Refusal};
 use embedps_table::Table;
 use tokio::sync::SemaphorePermit;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::PATIENCE;
 use crate::budget::RoundBudget;
 use crate::copy::Copy;
 use crate::drafts::drop_drafts;
-use crate::ends::{Ends, Options, PATIENCE, connect};
+use crate::ends::{Ends, Options, connect};
 use crate::error::Error;
 use crate::metrics::{Meter, Metrics};
 use crate::orphans::drop_orphans;
@@ -55,6 +56,7 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
         started_at: Instant::now(),
         last_look: Default::default(),
         adopted: Default::default(),
+        source_has_changed: Default::default(),
         source_admin,
         destination_admin,
     });
@@ -69,13 +71,11 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
 
     metrics.see_destination(ends.destination.map(), Instant::now());
     let mut watching = pin!(watch_destination(&ends, metrics));
-    let mut sweeping = pin!(drop_orphans(&ends));
+    let mut sweeping = pin!(drop_orphans(&ends, metrics));
     let (mut tasks, mut running) = (JoinSet::new(), BTreeMap::<String, AbortHandle>::new());
     loop {
         for (name, task) in running.extract_if(.., |name, _| !names.contains(name)) {
-            tracing::warn!(
-                "table {name:?} is gone at --from; its copy goes too, if it is known that a follower made it"
-            );
+            tracing::warn!("table {name:?} has been dropped or renamed at --from, and is no longer followed");
             task.abort();
             metrics.forget(&name);
         }
@@ -88,7 +88,7 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
             running.insert(name.clone(), tasks.spawn(following));
         }
         let look = async {
-            sleep(CATALOG_PERIOD).await;
+            let _ = timeout(CATALOG_PERIOD, ends.source_has_changed.notified()).await;
             credentials.iter().filter(|it| it.has_files()).for_each(|it| drop(it.reload()));
             // This also keeps the map up to date, in which the tasks see a restore or a shard that has moved.
             let listed = ends.listed(look_at("--from", &ends.source, &ends.source_admin).await?);

@@ -17,7 +17,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc::{self, error::TryRecvError};
 use tokio::task::JoinSet;
 
-use crate::ends::{Ends, PATIENCE};
+use crate::PATIENCE;
+use crate::ends::Ends;
 use crate::error::Error;
 
 /// How often to look whether more of the copy's IDs have been listed.

@@ -26,3 +26,6 @@ pub use self::error::Error;
 pub use self::follower::follow;
 pub use self::metrics::Metrics;
 pub use self::reader::{Batch, Reader};
+
+/// How long a follower waits for either cluster before it complains, and tries again.
+const PATIENCE: std::time::Duration = std::time::Duration::from_secs(15);

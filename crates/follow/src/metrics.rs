@@ -26,6 +26,8 @@ const MAX_BLINDNESS: Duration = Duration::from_secs(5);
 pub struct Metrics {
     meters: Arc<Mutex<BTreeMap<String, Arc<Meter>>>>,
     destination: Arc<Mutex<Option<Sight>>>,
+    /// The copies that serve, though the source has no table of their name.
+    orphans: Arc<Mutex<Vec<String>>>,
 }
 
 /// The destination's map, and when its catalog last vouched for it.
@@ -81,6 +83,10 @@ impl Metrics {
         lock(&self.meters).remove(table);
     }
 
+    pub(crate) fn set_orphans(&self, names: Vec<String>) {
+        *lock(&self.orphans) = names;
+    }
+
     /// The tables' tasks may be waiting for either cluster, so their lag is judged by this.
     pub(crate) fn see_destination(&self, map: Arc<WorkerMap>, asked_at: Instant) {
         *lock(&self.destination) = Some((map, asked_at));
@@ -93,10 +99,11 @@ impl Metrics {
     /// The lag is worked out now, so it grows even if the follower is stuck.
     #[rustfmt::skip]
     pub fn text(&self) -> String {
-        let label = |table: &str| [("table", table.replace('\\', "\\\\").replace('"', "\\\""))];
+        let label = |table: &str| [("table", table.to_owned())];
         let tables: Vec<_> = lock(&self.meters).values().map(|it| (label(&it.table), *lock(&it.readings))).collect();
         let (mut registry, lag) = (Registry::with_prefix("embedps_follow"), Family::<_, Gauge<f64, AtomicU64>>::default());
         let sight = lock(&self.destination).clone();
+        lock(&self.orphans).iter().for_each(|name| _ = lag.get_or_create(&label(name)).set(f64::INFINITY));
         for (label, readings) in &tables {
             let known = sight.as_ref().and_then(|sight| readings.lag(sight));
             lag.get_or_create(label).set(known.map_or(f64::INFINITY, |lag| lag.as_secs_f64()));

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use embedps_admin::{Error, Feed, FeedPage};
 use embedps_protocol::{Refusal, ShardId};
 
-use crate::ends::{Ends, PATIENCE};
+use crate::PATIENCE;
+use crate::ends::Ends;
 use crate::orders::{Order, Read};
 
 impl Order {

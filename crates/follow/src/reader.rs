@@ -200,7 +200,7 @@ impl Reader {
         }
 
         let mut batch = Batch { dim: table.spec.dim, ..Batch::default() };
-        for ((_, shard), (_, FeedPage { page, begins, feed })) in std::mem::take(pages) {
+        for ((_, shard), (_, FeedPage { page, begins, feed, .. })) in std::mem::take(pages) {
             let before = &mut feeds[shard.0 as usize];
             let added = batch.changes.extend(&page, batch.dim, wire);
             added.map_err(|error| Error::Refused(Refusal::Invalid(error.to_string())))?;

@@ -3,9 +3,13 @@
 //! There is a record for each table and source shard. It is a row of [`TABLE`], and so is saved and fenced as the rows are.
 //! Each table has one more, its *seal*, without which no bookmark counts. A full cluster saves no record, but lets that be deleted.
 
+use embedps_client::{Client, Keys};
 use embedps_protocol::{ClusterId, Epoch, HashRange, Ranges, ShardId, SignedClaim, WorkerMap};
-use embedps_table::{Bookmark, Init, Optimizer, Table, TableSpec, mix, name_hash};
+use embedps_table::{Bookmark, Init, Optimizer, Table, TableId, TableSpec, mix, name_hash};
 use serde::{Deserialize, Serialize};
+
+use crate::PATIENCE;
+use crate::error::Error;
 
 pub(crate) const TABLE: &str = "_follow";
 pub(crate) const SPEC: TableSpec = TableSpec::new(FLOATS as u32, Optimizer::Sgd { lr: 0.0 }, Init::Zeros, 0);
@@ -33,21 +37,60 @@ pub(crate) struct Record {
     pub(crate) copy: Option<u32>,
 }
 
-/// A record that a table has only at times, besides those of its shards.
+/// A record that a table has only at times, besides those of its shards. Its number is part of its ID, and release 0.5.0 has used 1.
 #[derive(Clone, Copy)]
 pub(crate) enum Note {
     /// It vouches for a copy while the others are of the draft that is to replace it.
     Outgoing,
-    /// Its `fingerprint` is the history in which the source's catalog last had the table, unless that is its first.
-    SourceCatalog,
     /// It is never written, so deleting it only shows whether the follower is fenced.
-    Unused,
+    Unused = 2,
+    /// It holds the copy's [`Source`].
+    Source,
 }
 
 impl Note {
     pub(crate) fn id(self, table: &str) -> u64 {
         Record::id(&format!("{TABLE}/{table}"), self as u32)
     }
+}
+
+/// The table at the source that was last followed under a name.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Source {
+    pub(crate) id: TableId,
+    pub(crate) origin: TableId,
+}
+
+impl Source {
+    pub(crate) fn of(original: &Table) -> Self {
+        Self { id: original.id, origin: original.origin }
+    }
+
+    /// A note has no use for a generation or a fingerprint, so it keeps the two numbers there.
+    pub(crate) fn to_note(self, blank: Record) -> Record {
+        Record { generation: self.origin.0, fingerprint: self.id.0, ..blank }
+    }
+
+    /// There is none if the copy has only been followed from another cluster, or by release 0.5.0 or earlier.
+    pub(crate) async fn read(
+        destination: &Client,
+        cluster: ClusterId,
+        name: &str,
+    ) -> Result<Option<Self>, Error> {
+        let note =
+            read_records(destination, &[Note::Source.id(name)]).await?[0].filter(|it| it.source == cluster);
+        Ok(note.map(|it| Self { id: TableId(it.fingerprint), origin: TableId(it.generation) }))
+    }
+}
+
+/// What followers into this cluster have saved under these IDs.
+pub(crate) async fn read_records(client: &Client, ids: &[u64]) -> Result<Vec<Option<Record>>, Error> {
+    let map = client.map();
+    let Some(table) = map.tables.named(TABLE).filter(|it| it.spec == SPEC) else {
+        return Ok(vec![None; ids.len()]);
+    };
+    let rows = client.pull_many(&[Keys { table, ids }], PATIENCE).await?.to_vec(0);
+    Ok(rows.chunks(FLOATS).map(Record::decode).collect())
 }
 
 impl Record {
@@ -170,7 +213,7 @@ mod tests {
     #[test]
     fn a_record_of_an_earlier_release_vouches_for_its_table() {
         let Record { generation, source, fingerprint, seen, bookmark, has_leftovers, origin, .. } = largest();
-        let table = Table::new(embedps_table::TableId(1), "t".into(), SPEC);
+        let table = Table::new(TableId(1), "t".into(), SPEC);
         let oldest = (generation, source, fingerprint, seen, bookmark, has_leftovers);
         for bytes in [postcard::to_stdvec(&oldest), postcard::to_stdvec(&(oldest, origin))] {
             let mut bytes = bytes.unwrap();

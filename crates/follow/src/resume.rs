@@ -7,11 +7,12 @@ use embedps_client::{Client, Edit, Keys};
 use embedps_protocol::{ShardId, WorkerMap};
 use embedps_table::{Table, mix};
 
+use crate::PATIENCE;
 use crate::drafts::drop_drafts;
-use crate::ends::{Ends, Found, PATIENCE};
+use crate::ends::{Ends, Found};
 use crate::error::Error;
 use crate::metrics::{Basis, Meter};
-use crate::record::{self, Note, Record, histories};
+use crate::record::{self, Note, Record, Source, histories};
 use crate::writer::save;
 
 /// What stays the same until a table's task starts over.
@@ -50,7 +51,7 @@ pub(crate) async fn resume(
     let records = client.create_table(record::TABLE, record::SPEC, PATIENCE).await?;
 
     let (source, seal_ids) = (ends.source.map(), Record::seal_ids(name, &client.map()));
-    let note_ids = [Note::Outgoing, Note::SourceCatalog].map(|note| note.id(name));
+    let note_ids = [Note::Outgoing, Note::Source].map(|note| note.id(name));
     let ids = source.shard_ids().map(|shard| Record::id(name, shard.0));
     let ids = Vec::from_iter(ids.chain(seal_ids).chain(note_ids));
     let rows = client.pull_many(&[Keys { table: &records, ids: &ids }], PATIENCE).await?.to_vec(0);
@@ -68,6 +69,11 @@ pub(crate) async fn resume(
             && found[0].is_some_and(|it| it.copy == Some(record::tag(draft)))
             && ends.suits(draft, &original)
     };
+    let level = if table.is_none() { Some(ends.admit_draft(name).await) } else { None };
+    if matches!(level, Some(Err(Error::UnderQuota { .. }))) {
+        drop_drafts(client, meter, name, |_| false).await?;
+    }
+    let level = level.transpose()?.unwrap_or_default();
     let (draft, _) = drop_drafts(client, meter, name, goes_on).await?;
     let table = table.or(draft);
     let blank = Record {
@@ -80,20 +86,14 @@ pub(crate) async fn resume(
         origin,
         copy: Some(table.as_ref().map_or(0, record::tag)),
     };
-    let catalog = source.tables.get(original.id).map(|_| source.catalog.history.0);
-    if let Some(fingerprint) = catalog.filter(|it| *it != notes[1].map_or(0, |note| note.fingerprint)) {
-        save(
-            client,
-            &records,
-            &note_ids[1..],
-            Edit::Weights(&Record { fingerprint, ..blank }.encode()),
-            meter,
-        )
-        .await?;
-    }
     if let Some(outgoing) = outgoing.as_ref().filter(|it| !notes[0].is_some_and(|note| note.is_of(it))) {
         let note = Record { copy: Some(record::tag(outgoing)), ..blank };
         save(client, &records, &note_ids[..1], Edit::Weights(&note.encode()), meter).await?;
+    }
+    // After that note, which alone then shows that the outgoing copy is of an earlier table.
+    let source_note = Source::of(&original).to_note(Record { copy: None, ..blank });
+    if notes[1] != Some(source_note) {
+        save(client, &records, &note_ids[1..], Edit::Weights(&source_note.encode()), meter).await?;
     }
     // Whoever can see the copy must be able to see whose it is, or it might take it for an original.
     let first = found[0].filter(|it| it.source == blank.source).unwrap_or(blank);
@@ -101,9 +101,12 @@ pub(crate) async fn resume(
     if found[0] != Some(first) {
         save(client, &records, &ids[..1], Edit::Weights(&first.encode()), meter).await?;
     }
+    if let Some(table) = &table {
+        ends.lock_rate(table).await?;
+    }
     let (table, is_new) = match table {
         Some(table) => (ends.pass_on_wire(client, &original, table).await?, false),
-        None => (ends.create_draft(client, &original).await?, true),
+        None => (ends.create_draft(client, &original, level).await?, true),
     };
     let destination = client.map();
     let blank = Record { fingerprint: fingerprint(ends, &original, &table, &destination), ..blank };

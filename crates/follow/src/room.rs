@@ -14,7 +14,8 @@ use embedps_table::Changes;
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
-use crate::ends::{Ends, Found, PATIENCE};
+use crate::PATIENCE;
+use crate::ends::{Ends, Found};
 use crate::error::Error;
 use crate::leftovers::{LISTING_PERIOD, Search};
 use crate::metrics::Meter;

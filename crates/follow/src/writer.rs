@@ -10,7 +10,8 @@ use embedps_protocol::{HistoryId, ShardId, WorkerMap, WriterTag};
 use embedps_table::Table;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::ends::{Ends, PATIENCE, connect};
+use crate::PATIENCE;
+use crate::ends::{Ends, connect};
 use crate::error::Error;
 use crate::metrics::Meter;
 use crate::record::histories;
@@ -63,10 +64,7 @@ impl Writer {
         if self.is_of_table {
             return Ok(self.ends.destination.under_name(&self.name, PATIENCE).await?);
         }
-        let client = connect("--to", &self.ends.options.to).await?;
-        if client.map().cluster != self.ends.destination.map().cluster {
-            return Err(Error::OtherCluster("--to"));
-        }
+        let client = connect("--to", &self.ends.destination.home().config()).await?;
         client.take_name(&self.name, PATIENCE).await?;
         Ok(client)
     }

@@ -12,15 +12,18 @@ use tempfile::NamedTempFile;
 use crate::hex::hex;
 use crate::nonce::nonce;
 
-/// A service or a container may have no home, and under `sudo` it may be somebody else's.
-pub(crate) fn path() -> PathBuf {
-    let user = geteuid().as_raw();
-    let home = || env::home_dir().filter(|home| fs::metadata(home).is_ok_and(|it| it.uid() == user));
+/// Where embedps keeps this user's files. A service or a container may have no home, and under `sudo` it may be somebody else's.
+pub fn state_folder() -> Option<PathBuf> {
+    let is_own = |home: &PathBuf| fs::metadata(home).is_ok_and(|it| it.uid() == geteuid().as_raw());
     let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|folder| folder.is_absolute());
-    match state.or_else(|| Some(home()?.join(".local/state"))) {
-        Some(folder) => folder.join("embedps/secret"),
+    Some(state.or_else(|| Some(env::home_dir().filter(is_own)?.join(".local/state")))?.join("embedps"))
+}
+
+pub(crate) fn path() -> PathBuf {
+    match state_folder() {
+        Some(folder) => folder.join("secret"),
         // Not `$TMPDIR`, which often differs between the processes of one user.
-        None => format!("/tmp/embedps-{user}.secret").into(),
+        None => format!("/tmp/embedps-{}.secret", geteuid().as_raw()).into(),
     }
 }
 

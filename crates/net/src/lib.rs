@@ -49,6 +49,7 @@ pub use connection::{
     widen_backlog,
 };
 pub use credentials::{Credentials, Pass, Reloaded};
+pub use default_secret::state_folder;
 pub use descriptors::{descriptor_limit, raise_descriptor_limit};
 pub use handshake::Purpose;
 pub use identity::{Callee, TwoClusters};

@@ -56,6 +56,11 @@ impl KeyedEdit {
         }
     }
 
+    /// At level 2 a swap could hit a table that has just got the other name. That of a follower's draft is never used again.
+    pub fn is_safe_at_second_level(&self) -> bool {
+        !self.edit.is_swap() || self.edit.other_name().and_then(crate::copies::drafted_name).is_some()
+    }
+
     /// Whether that request has the key.
     pub fn has_key_at(&self, level: Level) -> bool {
         level >= Level::THIRD || self.edit.is_swap()

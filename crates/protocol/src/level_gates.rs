@@ -9,6 +9,8 @@
 //!
 //! Level 3 adds [`Op::KeyedEdit`], [`Op::CreateTables`], [`Op::FreshWorkerMap`], [`RestoreStep::Replace`], and a definition's
 //! [unaltered settings](TableSpec::unaltered). Earlier programs and levels get definitions without those.
+//!
+//! Level 4 adds a table's [fence](Table::fence). Earlier workers get tables without it.
 
 use std::sync::Arc;
 
@@ -30,6 +32,9 @@ impl Level {
 
     /// The least that has all these tables.
     pub fn of_tables(tables: &[Table]) -> Self {
+        if tables.iter().any(|table| !table.fence.is_empty()) {
+            return Self::FOURTH;
+        }
         Self::of_specs(tables.iter().map(|table| &table.spec))
     }
 
@@ -208,13 +213,28 @@ impl Answer {
     /// Makes it one that a worker of these levels can decode.
     pub fn adapt_to(&mut self, levels: Levels) {
         match self {
-            _ if levels.newest >= Level::THIRD => {}
-            Self::Writers(page) | Self::CutWriters(page) => page.id = 0,
-            Self::Table { table, .. } => table.spec.coarsen_marks(),
-            Self::WorkerMap(update) if Level::of_tables(&update.tables.tables) > levels.newest => {
-                Arc::make_mut(update).tables.tables.iter_mut().for_each(|table| table.spec.coarsen_marks());
+            Self::Writers(page) | Self::CutWriters(page) if levels.newest < Level::THIRD => page.id = 0,
+            Self::Table { table, .. } => adapt_table(table, levels.newest),
+            Self::WorkerMap(update)
+                if levels.newest < Level::FOURTH
+                    && Level::of_tables(&update.tables.tables) > levels.newest =>
+            {
+                Arc::make_mut(update)
+                    .tables
+                    .tables
+                    .iter_mut()
+                    .for_each(|table| adapt_table(table, levels.newest));
             }
             _ => {}
         }
+    }
+}
+
+fn adapt_table(table: &mut Table, level: Level) {
+    if level < Level::FOURTH {
+        table.fence = Default::default();
+    }
+    if level < Level::THIRD {
+        table.spec.coarsen_marks();
     }
 }

@@ -279,6 +279,9 @@ impl ClusterMap {
         }
         let before = Vec::from_iter(self.tables.visible().map(|table| table.id));
         self.carry_out(change);
+        if self.level >= Level::FOURTH {
+            self.tables.fence_displaced();
+        }
         self.fill_vacancies();
         self.note_loads(change, &before);
         let mut find = self.tables.finder();
@@ -326,6 +329,9 @@ impl ClusterMap {
                 drop(self.tables.edit(*id, *version, edit));
                 if self.level >= Level::THIRD && edit.is_swap() {
                     crate::copies::unmark_strangers(&before, &mut self.tables);
+                }
+                if self.level >= Level::FOURTH {
+                    self.tables.note_renames(&before);
                 }
                 self.confirm_altered(&before, *id, edit);
                 self.limit_marks(*id);

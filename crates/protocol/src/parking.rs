@@ -89,6 +89,7 @@ impl ClusterMap {
                     origin,
                     staged: None,
                     former_names: Vec::new(),
+                    fence: Default::default(),
                     ..(**table).clone()
                 });
                 self.tables.free_taken_names();

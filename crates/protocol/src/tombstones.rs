@@ -58,6 +58,11 @@ impl Tombstones {
         self.tables.contains(&id)
     }
 
+    /// The same without the nodes and the writers.
+    pub(crate) fn of_tables(&self) -> Self {
+        Self { tables: self.tables.clone(), ..Self::default() }
+    }
+
     pub(crate) fn add_table(&mut self, id: TableId) {
         self.tables.push_back(id);
         self.tables.drain(..self.tables.len().saturating_sub(MAX_TABLES));

@@ -98,16 +98,16 @@ impl WorkerMapUpdate {
         map: &'a ClusterMap,
     ) -> Self {
         let (mut nodes, mut shards, mut lists_all_tables) = (BTreeSet::new(), BTreeSet::new(), false);
+        let mut may_have_fenced = false;
         for change in changes {
             // With no catch-all, a new change does not compile until it says what workers must hear of.
             match change {
                 Change::Node(node, _) => _ = nodes.insert(node),
                 Change::Target(shard, _) | Change::Members(shard, _) => _ = shards.insert(*shard),
                 Change::Split(change) => shards.extend(change.shards()),
+                Change::CreateTable(..) => may_have_fenced = true,
                 // These show in the version of each table that they touch.
-                Change::CreateTable(..)
-                | Change::SetRate { .. }
-                | Change::EditTable { edit: TableEdit::Alter(_), .. } => {}
+                Change::SetRate { .. } | Change::EditTable { edit: TableEdit::Alter(_), .. } => {}
                 Change::DropTable(_)
                 | Change::Restore(_)
                 | Change::EditTable { .. }
@@ -121,8 +121,9 @@ impl WorkerMapUpdate {
             }
         }
         let groups = shards.into_iter().filter_map(|shard| Some((shard, map.placement(shard)?)));
-        let tables =
-            map.tables.tables.iter().filter(|it| lists_all_tables || it.version > known.tables_version);
+        let tables = map.tables.tables.iter().filter(|it| {
+            lists_all_tables || it.version > known.tables_version || (may_have_fenced && !it.fence.is_empty())
+        });
         let tables = TableSet { version: map.tables.version, tables: tables.cloned().collect() };
         Self {
             base: Some(known.claim),

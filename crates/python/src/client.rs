@@ -9,7 +9,7 @@ use embedps_client::{
     CallId, Config, Edit, GradientMatrix, Gradients, Home, Keys, PushPlan, RowMatrix, Skip, abridge,
 };
 use embedps_follow::Reader;
-use embedps_table::{Alteration, Aspects, Rate, TableId};
+use embedps_table::{NamedSettings, Rate, SettingSet, TableId};
 use numpy::{PyArray1, PyReadonlyArray1, PyReadonlyArray2, PyReadwriteArray1};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -24,7 +24,7 @@ use crate::matrices::{self, Layout, Pushed, Values, Wanted};
 use crate::process::{Local, block_on, detach, runtime, seconds};
 use crate::pulling::Pulling;
 use crate::snapshots::{Choice, Contents, SnapshotOf, Transfer};
-use crate::table::{Definition, Table};
+use crate::table::{Definition, NameOrTable, Table};
 use crate::table_stats::{TableStats, table_stats};
 use crate::waits::{Wait, is_background};
 
@@ -160,41 +160,48 @@ impl Client {
         Ok(self.client.get()?.map().tables.present(&table.0).cloned().map(Table))
     }
 
-    fn drop_table(&self, py: Python, name: &str, timeout: f64) -> PyResult<()> {
-        block_on(py, self.client.get()?.drop_table(name, seconds(timeout)))?.map_err(exception)
+    fn drop_table(&self, py: Python, table: NameOrTable, timeout: f64) -> PyResult<()> {
+        block_on(py, self.client.get()?.drop_table(table.subject(), seconds(timeout)))?.map_err(exception)
     }
 
     fn set_lr(&self, py: Python, table: &Table, lr: f32, timeout: f64) -> PyResult<Table> {
-        block_on(py, self.client.get()?.set_rate(&table.0, Rate::chosen(lr), seconds(timeout)))?
-            .map(Table)
-            .map_err(exception)
+        let changed =
+            block_on(py, self.client.get()?.set_rate(&table.0, Rate::chosen(lr), seconds(timeout)))?;
+        Ok(table.changed_to(changed.map_err(exception)?))
     }
 
-    /// Takes from `model` the optimizer, the lifetime and the wire, where the three flags say so.
+    /// Takes the settings with these names from `model`.
     fn alter_table(
         &self,
         py: Python,
         table: &Table,
         model: Definition,
-        aspects: (bool, bool, bool),
+        names: Vec<String>,
+        evicts_at_random: bool,
         timeout: f64,
     ) -> PyResult<Table> {
-        let (optimizer, lifetime, wire) = aspects;
-        let alteration = Alteration { aspects: Aspects { optimizer, lifetime, wire }, model: model.spec()? };
-        block_on(py, self.client.get()?.alter_table(&table.0, alteration, seconds(timeout)))?
-            .map(Table)
-            .map_err(exception)
+        let named = NamedSettings { settings: SettingSet::named(&names), model: model.spec()? };
+        let (client, began, timeout) = (self.client.get()?, Instant::now(), seconds(timeout));
+        if !evicts_at_random {
+            block_on(
+                py,
+                crate::loads::check_alteration(client, self.reader()?.admin(), &table.0, &named, timeout),
+            )??;
+        }
+        let changed =
+            block_on(py, client.alter_table(&table.0, named, timeout.saturating_sub(began.elapsed())))?;
+        Ok(table.changed_to(changed.map_err(exception)?))
     }
 
     fn rename_table(
         &self,
         py: Python,
-        old_name: &str,
+        table: NameOrTable,
         name: &str,
         swap: bool,
         timeout: f64,
     ) -> PyResult<Table> {
-        block_on(py, self.client.get()?.rename_table(old_name, name, swap, seconds(timeout)))?
+        block_on(py, self.client.get()?.rename_table(table.subject(), name, swap, seconds(timeout)))?
             .map(Table)
             .map_err(exception)
     }

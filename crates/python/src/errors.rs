@@ -40,14 +40,15 @@ pub(crate) fn exception(error: Error) -> PyErr {
             let [saved, refused, in_doubt] = outcomes(&reports);
             python::ClosedTooSoon::new_err((message, shards(&outages), saved, refused, in_doubt))
         }
-        Error::NoSuchTable(_) | Error::TableDropped(_) | Error::TableRenamed { .. } => {
-            python::TableNotFound::new_err(message)
-        }
+        Error::NoSuchTable(_)
+        | Error::TableDropped(_)
+        | Error::TableRenamed { .. }
+        | Error::NameTaken { .. } => python::TableNotFound::new_err(message),
         Error::TableRestored(_) => python::TableRestored::new_err(message),
         Error::TableConflict { .. } | Error::TableExists(_) => python::TableConflict::new_err(message),
         Error::Connect(_) => python::ConnectError::new_err(message),
         Error::Refused(_)
-        | Error::MayBeRepeat(..)
+        | Error::MayBeRepeat { .. }
         | Error::UnknownPosition { .. }
         | Error::Closed
         | Error::Panicked(_) => python::Error::new_err(message),

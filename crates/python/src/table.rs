@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use embedps_client::Subject;
 use embedps_table::{Admission, Capacity, Eviction, Init, Optimizer, TableSpec};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -34,6 +35,29 @@ struct Lifetime {
 
 #[pyclass(frozen, module = "embedps._native")]
 pub(crate) struct Table(pub embedps_table::Table);
+
+/// What a rename or a drop is given.
+#[derive(FromPyObject)]
+pub(crate) enum NameOrTable<'py> {
+    Name(String),
+    Table(Bound<'py, Table>),
+}
+
+impl NameOrTable<'_> {
+    pub(crate) fn subject(&self) -> Subject<'_> {
+        match self {
+            Self::Name(name) => Subject::Named(name),
+            Self::Table(table) => Subject::Opened(&table.get().0),
+        }
+    }
+}
+
+impl Table {
+    /// It keeps the name under which it was opened, since its pushes must fail once another table has that.
+    pub(crate) fn changed_to(&self, changed: embedps_table::Table) -> Self {
+        Self(embedps_table::Table { name: self.0.name.clone(), ..changed })
+    }
+}
 
 #[pymethods]
 impl Table {

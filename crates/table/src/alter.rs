@@ -9,7 +9,7 @@ use std::mem::discriminant;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{InvalidSpec, SettingSet, TableSpec};
+use crate::{InvalidSpec, SettingSet, Table, TableSpec};
 
 /// A choice among the parts of a definition that can be altered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +58,28 @@ impl Alteration {
         }
         new.validate()?;
         Ok(new.marked(spec.marks().union(SettingSet::between(spec, &new))))
+    }
+}
+
+/// The settings that a caller has named, with the values that they have in `model`.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub struct NamedSettings {
+    pub settings: SettingSet,
+    pub model: TableSpec,
+}
+
+impl NamedSettings {
+    /// What gives them to this version of a table, and leaves its learning rate and all else as they are.
+    pub fn alteration(&self, table: &Table) -> Alteration {
+        let model = table.present_spec().with_settings(self.settings, &self.model);
+        Alteration { aspects: self.settings.aspects(), model }
+    }
+}
+
+impl PartialEq for NamedSettings {
+    fn eq(&self, other: &Self) -> bool {
+        self.settings == other.settings && self.model.with_settings(self.settings, &other.model) == self.model
     }
 }
 

@@ -27,9 +27,17 @@ impl Occupancy {
 
     /// Whether they evict nothing, if the shard has up to so many other rows.
     pub fn fits_beside(&self, other_rows: u64) -> bool {
-        let mean = (other_rows >> self.division.bits).try_into().unwrap_or(u32::MAX);
-        let others = u64::from(most_by_chance(mean)).min(other_rows) as u32;
-        self.is_within(|max_rows| max_rows.saturating_sub(others))
+        self.is_within(|max_rows| max_rows.saturating_sub(self.most_in_a_pool(other_rows)))
+    }
+
+    /// Whether so many rows fit with none of these IDs beside them.
+    pub fn holds(&self, rows: u64) -> bool {
+        (0..self.rows.len()).all(|number| self.most_in_a_pool(rows) <= self.division.rows_of(number))
+    }
+
+    fn most_in_a_pool(&self, rows: u64) -> u32 {
+        let mean = (rows >> self.division.bits).try_into().unwrap_or(u32::MAX);
+        u64::from(most_by_chance(mean)).min(rows) as u32
     }
 
     /// Whether they evict none of themselves, however full the table is. Under LFU even a row that was just used may be the coldest.

@@ -120,6 +120,11 @@ impl SettingSet {
         ALL.iter().filter(|(setting, ..)| self.has(*setting)).fold(Aspects::NONE, |all, it| all.union(it.2))
     }
 
+    /// Those with these [names](Self::names).
+    pub fn named(names: &[impl AsRef<str>]) -> Self {
+        Self::matching(|only, _| only.names().any(|own| names.iter().any(|name| name.as_ref() == own)))
+    }
+
     /// As Python has them.
     pub fn names(self) -> impl Iterator<Item = &'static str> {
         ALL.iter().filter(move |(setting, ..)| self.has(*setting)).map(|(_, name, _)| *name)

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::spec_encoding::is_zero;
 use crate::store::Mark;
-use crate::{Aspects, Capacity, Rate, SettingSet, StateStorage, Storage, Wire};
+use crate::{Aspects, Capacity, NameFence, Rate, SettingSet, StateStorage, Storage, Wire};
 
 /// The most floats a row may have. With its state, it must fit the 16 bits that a section has for a width.
 pub const MAX_DIM: u32 = 8192;
@@ -357,13 +357,25 @@ pub struct Table {
     /// A staged table holds those of a namesake that was dropped meanwhile, and that name itself. A shard may note a
     /// [doubt](Self::doubt) here.
     pub former_names: Vec<String>,
+    /// Whose pushes it refuses, because another table has taken its name.
+    pub fence: NameFence,
 }
 
 impl Table {
     /// A table that has just been created.
     pub fn new(id: TableId, name: String, spec: TableSpec) -> Self {
         let rate = Rate { lr: spec.optimizer.lr(), is_chosen: false };
-        Self { id, name, spec, rate, version: id.0, staged: None, origin: id, former_names: Vec::new() }
+        Self {
+            id,
+            name,
+            spec,
+            rate,
+            version: id.0,
+            staged: None,
+            origin: id,
+            former_names: Vec::new(),
+            fence: NameFence::default(),
+        }
     }
 
     /// Its definition with the present learning rate. The [encoding](Rate) drops the sign of a zero, which a leader must do too.

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Aspects, Capacity, SettingSet, StateStorage, Storage, Table, TableSpec};
+use crate::{Aspects, Capacity, NameFence, SettingSet, StateStorage, Storage, Table, TableSpec};
 
 #[derive(Serialize, Deserialize)]
 enum Tail {
@@ -27,12 +27,14 @@ enum Setting {
     Unaltered(SettingSet),
 }
 
-/// A table's `staged`, which is written as an `Option` unless it has former names too.
+/// A table's `staged`, which is written as an `Option` unless it has former names or a fence too.
 #[derive(Serialize, Deserialize)]
 enum Standing {
     InPlace,
     Staged(u64),
     Renamed(Option<u64>, Vec<String>),
+    /// Since level 4.
+    Fenced(Option<u64>, Vec<String>, NameFence),
 }
 
 pub(crate) fn is_zero(value: &f32) -> bool {
@@ -103,8 +105,10 @@ impl<'de> Deserialize<'de> for TableSpec {
 
 impl Serialize for Table {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { id, name, spec, rate, version, staged, origin, former_names } = self;
-        let standing = if former_names.is_empty() {
+        let Self { id, name, spec, rate, version, staged, origin, former_names, fence } = self;
+        let standing = if !fence.is_empty() {
+            Standing::Fenced(*staged, former_names.clone(), *fence)
+        } else if former_names.is_empty() {
             staged.map_or(Standing::InPlace, Standing::Staged)
         } else {
             Standing::Renamed(*staged, former_names.clone())
@@ -116,11 +120,12 @@ impl Serialize for Table {
 impl<'de> Deserialize<'de> for Table {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (id, name, spec, rate, version, standing, origin) = Deserialize::deserialize(deserializer)?;
-        let (staged, former_names) = match standing {
-            Standing::InPlace => (None, Vec::new()),
-            Standing::Staged(key) => (Some(key), Vec::new()),
-            Standing::Renamed(staged, names) => (staged, names),
+        let (staged, former_names, fence) = match standing {
+            Standing::InPlace => (None, Vec::new(), NameFence::default()),
+            Standing::Staged(key) => (Some(key), Vec::new(), NameFence::default()),
+            Standing::Renamed(staged, names) => (staged, names, NameFence::default()),
+            Standing::Fenced(staged, names, fence) => (staged, names, fence),
         };
-        Ok(Self { id, name, spec, rate, version, staged, origin, former_names })
+        Ok(Self { id, name, spec, rate, version, staged, origin, former_names, fence })
     }
 }

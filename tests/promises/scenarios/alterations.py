@@ -13,7 +13,7 @@ from .common import Ledger, harm, meanwhile, rounds, scenario
 
 # No row of a run gets so old, and no table so large. So the oracle goes on judging every row.
 LIFETIMES = [
-    embedps.Lifetime(expire_after=seconds, **capacity)
+    {"admit_after": 1, "expire_after": seconds, "max_rows": None, "evict": "lru"} | capacity
     for seconds in (None, 86_400)
     for capacity in ({}, {"max_rows": 1_000_000}, {"max_rows": 1_500_000, "evict": "lfu"})
 ]
@@ -45,7 +45,7 @@ def alterations(run):
     reader.connect()
 
     def alter(step: int) -> None:
-        operator.table(("sum", "life")[step % 2]).alter(lifetime=random.choice(LIFETIMES), timeout=2)
+        operator.table(("sum", "life")[step % 2]).alter(**random.choice(LIFETIMES), timeout=2)
         run.sleep(0.2)
 
     def turn(step: int) -> None:

@@ -48,7 +48,7 @@ def whole_job(
             is_calm = status.get("healthy") and not status["moving"] and not status["split"]
             pause = 1 if is_calm else min(2 * pause, 30)
             time.sleep(pause - 1)
-        random.choice(tables).alter(lifetime=random.choice(LIFETIMES), timeout=2)
+        random.choice(tables).alter(**random.choice(LIFETIMES), timeout=2)
         size, evict = random.choice([3000, 10_000]), random.choice(["lru", "lfu"])
         churn.alter(lifetime=embedps.Lifetime(max_rows=size, evict=evict), timeout=2)
         stats = churn.stats(2)

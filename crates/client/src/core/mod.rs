@@ -205,6 +205,8 @@ impl Core {
     ) -> Result<(CallId, Vec<Outage>), Error> {
         let call = self.begin(now);
         self.check(&plan.tables)?;
+        let known = &self.map().expect("the check has found it").tables;
+        plan.tables.iter().try_for_each(|table| Error::refuse_displaced(table, known))?;
         Ok((call, self.pushes.admit(&mut self.cx, call, plan, skip, is_late)?))
     }
 

@@ -243,7 +243,7 @@ impl TableCalls {
                 call.decide(cx, &self.in_doubt)
             }
             (Stage::Edit(edit), Ok(Answer::Refused(it)))
-                if it.is_for_level() && call.level > Level::SECOND =>
+                if it.is_for_level() && call.level > Level::SECOND && edit.is_safe_at_second_level() =>
             {
                 call.level = Level::SECOND;
                 Continue(Stage::Edit(edit.clone()))
@@ -325,16 +325,18 @@ impl Call {
             TableCall::Open(name) => Break(resolve(known(cx), name).map(|table| vec![table.clone()])),
             TableCall::List | TableCall::Find => Break(Ok(known(cx).visible().cloned().collect())),
             TableCall::Release(name) => Continue(Stage::Release(name.clone())),
-            TableCall::SetRate(table, rate) => match present(cx, table) {
-                Ok(table)
-                    if table.rate.lr != rate.lr
-                        || (table.has_old_rate() && rate.is_chosen)
-                        || in_doubt.get(&table.id) == Some(&table.version) =>
-                {
-                    Continue(Stage::SetRate(table, *rate))
+            TableCall::SetRate(table, rate) => {
+                match Error::refuse_displaced(table, known(cx)).and_then(|()| present(cx, table)) {
+                    Ok(table)
+                        if table.rate.lr != rate.lr
+                            || (table.has_old_rate() && rate.is_chosen)
+                            || in_doubt.get(&table.id) == Some(&table.version) =>
+                    {
+                        Continue(Stage::SetRate(table, *rate))
+                    }
+                    same => Break(same.map(|table| adopt(cx, table))),
                 }
-                same => Break(same.map(|table| adopt(cx, table))),
-            },
+            }
             TableCall::Edit(_, edit) => Continue(Stage::Edit(edit.clone())),
             TableCall::WriterForgotten(name, id) => Continue(Stage::WriterForgotten(name.clone(), *id)),
         }

@@ -6,6 +6,7 @@
 mod ack;
 mod claims;
 mod driver;
+mod edit_notes;
 mod edits;
 mod failures;
 mod handles;
@@ -36,6 +37,7 @@ use tokio::time::Instant;
 
 pub use self::ack::Ack;
 use self::driver::{Driver, State, Waiter};
+pub use self::edits::Subject;
 pub use self::failures::Caller;
 use self::failures::Callers;
 pub use self::handles::Prefetch;
@@ -232,7 +234,7 @@ impl Client {
     /// Creates the table, or opens it if it has this definition.
     pub async fn create_table(&self, name: &str, spec: TableSpec, timeout: Duration) -> Result<Table, Error> {
         let table = self.ask_catalog(TableCall::Create(name.into(), spec), timeout).await?.remove(0);
-        self.unfinished.note_created(name);
+        self.unfinished.note_created(std::slice::from_ref(&table), &self.map().tables);
         Ok(table)
     }
 
@@ -243,7 +245,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<Vec<Table>, Error> {
         let tables = self.ask_catalog(TableCall::CreateMissing(tables), timeout).await?;
-        tables.iter().for_each(|table| self.unfinished.note_created(&table.name));
+        self.unfinished.note_created(&tables, &self.map().tables);
         Ok(tables)
     }
 
@@ -387,6 +389,7 @@ impl Client {
             .wait_until(GOODBYE, |state, _, is_late| (is_late || state.core.is_closed()).then_some(Ok(())))
             .await;
         self.driver().stop();
+        self.unfinished.hand_over();
         self.driver().lock().report(&Callers::new(&callers))
     }
 

@@ -7,13 +7,16 @@
 
 use std::ops::ControlFlow::{Break, Continue};
 
-use embedps_table::{Optimizer, Table, TableEdit, TableId, TableSet};
+use embedps_table::{Optimizer, Rate, Table, TableEdit, TableId, TableSet};
 
 use super::Admission;
 use crate::{Decline, Level, Op, WriterTag};
 
 /// That of a copy.
 pub const FROZEN: Optimizer = Optimizer::Sgd { lr: 0.0 };
+/// The rate that a follower gives a table which it takes over. Shards refuse gradients at this rate, so nobody can train the table
+/// without a change that the follower sees. It is not 0, which FTRL does not allow and at which a job may well push.
+pub const LOCKED_RATE: Rate = Rate::chosen(f32::MIN_POSITIVE);
 const DRAFT_PREFIX: &str = "_follow/";
 /// The end of a draft's name that is no mark.
 const EARLY_SUFFIX: &str = "-early";
@@ -42,6 +45,11 @@ pub fn is_frozen(table: &Table) -> bool {
 /// Whether it is a draft of the table with this name, or the copy that such a draft has replaced.
 pub fn is_draft_of(draft: &Table, name: &str) -> bool {
     is_draft_name(&draft.name, name) && is_frozen(draft)
+}
+
+/// Whether a follower has made it, or a table whose place it has taken before level 3.
+pub fn reserves_draft_name(table: &Table) -> bool {
+    table.former_names.iter().any(|former| is_draft_name(former, &table.name))
 }
 
 /// Whether a follower has made it under its present name.
@@ -98,7 +106,7 @@ pub(super) fn admit(id: TableId, version: u64, edit: &TableEdit, tables: &TableS
 
 #[cfg(test)]
 mod tests {
-    use embedps_table::{Init, Rate, TableSpec};
+    use embedps_table::{Init, TableSpec};
 
     use super::*;
 

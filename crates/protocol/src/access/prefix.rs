@@ -31,6 +31,11 @@ impl Prefix {
         name.len() > self.0.len() && name.starts_with(&*self.0)
     }
 
+    /// Whether the name begins with it, or is it. No token has the rights to the latter.
+    pub fn begins(&self, name: &str) -> bool {
+        name.starts_with(&*self.0)
+    }
+
     /// That of all tokens with this prefix.
     pub fn team(&self) -> Team {
         Team::of(&self.0)

@@ -22,7 +22,8 @@ impl Prefix {
                 self.redact_tables(&mut map.tables);
                 map.quotas.retain(|prefix, _| self.overlaps(prefix));
                 map.vacated.retain_mut(|table| self.shows(table));
-                map.tombstones = Arc::default();
+                // Mere numbers, by which a follower tells a drop from a rename out of the prefix.
+                map.tombstones = map.tombstones.of_tables().into();
                 map.next_writer_ids = Arc::default();
                 // A table may have been restored under a name outside the prefix.
                 let own = map.tables.visible().filter(|it| map.was_restored_as(it.id, &it.name));

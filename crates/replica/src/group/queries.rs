@@ -245,7 +245,7 @@ impl Replica {
             _ if has_halted => Decline::Halted,
             decline => decline,
         });
-        if let Ok(Answer::Rows(_)) = result {
+        if let Ok(Answer::Rows(_) | Answer::Changes { .. }) = result {
             let (leader, map_version) = (self.leader_for_clients(cx), self.view(cx).map_version_of_rows());
             return cx.out.respond(to, Response { leader, map_version, ..Response::bare(to.id, result) });
         }

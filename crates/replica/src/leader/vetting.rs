@@ -206,6 +206,7 @@ impl Vetting {
         inbox.count_pusher(tag.session);
         let verdict = screening::check(&batch, (map.seed, view.range()), tables, screened.as_ref());
         let verdict = verdict.and_then(|()| self.lost_tables.check(view, &batch));
+        let verdict = verdict.and_then(|()| screening::check_names(&batch, tables, tables_version));
         let verdict = verdict.and_then(|()| screening::check_sparing(&batch, tables, map.level));
         let verdict = verdict.and_then(|()| screening::check_packing(&batch, map.level));
         let verdict = verdict.and_then(|()| check_size(view, &map, &batch)).and_then(|()| match &writer {

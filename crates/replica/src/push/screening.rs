@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use embedps_protocol::codec::{self, MAX_PACKED_BYTES, MAX_PAYLOAD_BYTES};
+use embedps_protocol::copies::LOCKED_RATE;
 use embedps_protocol::peer::{Frame, Note};
 use embedps_protocol::{Batch, ClusterMap, HashRange, Level, Op, Refusal, routing_hash};
 use embedps_table::{Table, TableSet, batch, most_crowding};
@@ -98,6 +99,13 @@ pub(crate) fn check(
                 "release 0.2.0 has changed the learning rate of {name:?}; call set_lr({first}) on the table if a \
                  scheduler did that, or set_lr({now}) if the rate is your own"
             ));
+        } else if table.rate == LOCKED_RATE
+            && section.action == batch::Action::Update
+            && !section.ids.is_empty()
+        {
+            return invalid(format!(
+                "table {name:?} is a follower's copy; to train it, give it a learning rate with set_lr(), which ends the following"
+            ));
         } else if knew.as_mut().is_some_and(|knew| knew(table)) {
             continue;
         } else if let Err(rule) = spec.validate() {
@@ -118,6 +126,18 @@ pub(crate) fn check(
         }
     }
     if screened.is_some() { Ok(()) } else { check_ids(batch, ids) }
+}
+
+/// The sender has opened its tables at this version, and one may since have [lost its name to another](Table::fences).
+pub(crate) fn check_names(batch: &[u8], tables: &TableSet, opened_version: u64) -> Result<(), Refusal> {
+    let mut find = tables.finder();
+    let mut pushed = batch::sections(batch).flatten().filter_map(|section| find(section.table));
+    if opened_version < tables.version && pushed.any(|table| table.fences(opened_version)) {
+        return Err(Refusal::Invalid(
+            "another table has taken the name under which this one was opened; restart the worker, or open the table again".into(),
+        ));
+    }
+    Ok(())
 }
 
 /// A node of level 1 cannot apply an assignment that spares rows, and only a staged table has its rows' memory counted.

@@ -116,9 +116,9 @@ fn a_change_is_sent_again_as_it_was_and_only_the_catalog_says_what_became_of_it(
 }
 
 #[test]
-fn before_level_3_a_swap_keeps_its_key() {
+fn before_level_3_a_swap_with_a_draft_keeps_its_key() {
     let mut story = Story::new(1, Limits::default());
-    story.edit(TableEdit::SwapWith("t2".into()));
+    story.edit(TableEdit::SwapWith("_follow/t1@0".into()));
     let [early] = story.expect();
     story.reply(&early, Ok(embedps_protocol::Level::THIRD.refuse("it is at level 2")));
     let [again] = story.expect();

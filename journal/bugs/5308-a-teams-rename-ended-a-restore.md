@@ -6,4 +6,4 @@
 
 **Fix.** The guard judges the tables before the abandonment. The leader does so at every level, and the log from level 4 on. A table that is gone counts as empty.
 
-**Test.** `test_a_teams_rename_gives_way_to_the_restore_of_all_teams`.
+**Test.** `test_a_teams_rename_gives_way_to_the_restore_of_all_teams`, and `test_a_table_that_is_dropped_while_the_room_is_measured_counts_as_empty`.

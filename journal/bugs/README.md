@@ -701,6 +701,12 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5307: After `recover --from`, the batches of a prefixed table counted twice](5307-renamed-writers-counted-twice.md)
 - [5308: A team's rename or drop ended the restore of all teams](5308-a-teams-rename-ended-a-restore.md)
 - [5309: Backups that failed from the start raised no alert](5309-restarts-reset-the-backup-alerts.md)
+- [5310: A backup during `--drop-first` took the place of the snapshot that was needed](5310-a-backup-during-drop-first.md)
+- [5311: Requests to S3 ended after a fixed time](5311-s3-had-fixed-times.md)
+- [5312: One transient error of S3 failed a snapshot](5312-s3-errors-were-sorted-by-their-text.md)
+- [5313: Dense layers of over 5 GiB could not be saved in S3](5313-dense-layers-over-5-gib.md)
+- [5314: A restore under new names got training's pushes refused](5314-a-restore-under-new-names-kept-its-memory.md)
+- [5315: A restore in parts was refused for a team at its quota](5315-the-ledger-counted-against-a-quota.md)
 
 ## Following
 

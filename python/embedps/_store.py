@@ -20,7 +20,15 @@ class Store:
 
     def write(self, name: str, data: bytes) -> None:
         """The file appears whole and durable, or not at all. It never replaces one."""
-        if not self._native().write(_checked(name), data):
+        self._check_written(name, self._native().write(_checked(name), data))
+
+    def copy(self, name: str, source: str) -> None:
+        """As `write`, from the file with the last part of that name in the folder `source`, of any size."""
+        folder, _, file = _checked(name).rpartition("/")
+        self._check_written(name, self._native(folder).copy(file, _native.Store(source, self._timeout)))
+
+    def _check_written(self, name: str, is_written: bool) -> None:
+        if not is_written:
             raise FileExistsError(f"{self.location(name)} exists, and has other contents")
 
     def open(self, name: str) -> BinaryIO:

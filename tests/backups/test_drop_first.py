@@ -1,5 +1,6 @@
 """What holds between the drop of `restore --drop-first` and its end."""
 
+import signal
 from pathlib import Path
 
 import numpy as np
@@ -9,20 +10,22 @@ import embedps
 from barriers import sizes_heard
 from bucket import S3
 from cluster import PATIENCE_S, StartCluster, eventually
+from failpoints import Failpoint
 from snapshots import count, counts, remote, s3
 from test_follow import Follow, follow
 from test_large_backups import running
+from test_teams import Team
 from waiting import elapse
 
 __all__ = ["follow", "remote", "s3"]  # fixtures
 
 
-def filled(start_cluster: StartCluster, percent: int = 60, row_bytes: int = 4096, **definition):
+def filled(start_cluster: StartCluster, percent: int = 60, row_bytes: int = 4096, name="t", **definition):
     cluster = start_cluster(1, shards=1, replicas=1, serve_arguments=["--memory-limit", "128MiB"])
     ids = np.arange(cluster.nodes[0].status()["memory_limit_bytes"] * percent // 100 // row_bytes)
     with cluster.connect() as client:
         for chunk in np.array_split(ids, 40):
-            count(client.table("t", 1024, **definition), chunk).result(PATIENCE_S)
+            count(client.table(name, 1024, **definition), chunk).result(PATIENCE_S)
     return cluster, ids
 
 
@@ -124,3 +127,54 @@ def test_a_former_name_stays_reserved_and_an_undone_alter_is_reported(
     assert "was altered" in cluster.run("restore", str(tmp_path), "--drop-first").stderr
     with cluster.connect() as client, pytest.raises(Exception, match="renamed"):
         client.table("t", 1024)
+
+
+@pytest.mark.parametrize("tables", [[], ["t", "other"]], ids=["all", "named"])
+def test_no_backup_without_the_dropped_table_takes_the_place_of_its_snapshot(
+    start_cluster: StartCluster, tmp_path: Path, tables: list[str]
+) -> None:
+    cluster, ids = filled(start_cluster)
+    loaded = Failpoint(cluster, "load: only the last step is left").arm()
+    take, restore = (
+        ("snapshot", str(tmp_path), *tables, "--keep=1"),
+        ("restore", str(tmp_path), "--drop-first"),
+    )
+    with cluster.connect() as client:
+        client.table("other", 1)
+        cluster.run(*take)
+        with running(cluster, *restore):
+            loaded.wait()
+        assert "has yet to put it back" in cluster.run(*take, check=False).stderr
+        cluster.run(*restore)
+        assert counts(client.table("t"), ids=ids[:9]) == {1}
+
+
+def test_a_table_that_a_team_has_dropped_for_room_stops_no_backup(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster, _ = filled(start_cluster, name="ads.t")
+    loaded = Failpoint(cluster, "load: only the last step is left").arm()
+    with cluster.connect() as client:
+        client.table("other", 1)
+    cluster.run("snapshot", str(tmp_path / "own"), "ads.t")
+    with running(
+        cluster, "restore", str(tmp_path / "own"), "--drop-first", token=Team(cluster, "ads.").token
+    ):
+        loaded.wait()
+        assert '"ads.t"' in cluster.run("snapshot", str(tmp_path / "all")).stderr
+
+
+def test_a_table_that_is_dropped_while_the_room_is_measured_counts_as_empty(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster, ids = filled(start_cluster)
+    measuring = Failpoint(cluster, "restore: the old tables are to be measured").arm()
+    with cluster.connect() as client:
+        client.table("other", 1)
+        cluster.run("snapshot", str(tmp_path))
+        with running(cluster, "restore", str(tmp_path), "--drop-first") as restore:
+            measuring.wait()
+            client.drop_table("other")
+            restore.send_signal(signal.SIGCONT)
+            assert restore.wait(PATIENCE_S) == 0, restore.stderr.read()
+        assert counts(client.table("t"), ids=ids[:9]) == {1} and "other" in client.tables()

@@ -47,8 +47,11 @@ def weights(tables: list[embedps.Table]) -> list[bytes]:
 
 
 @contextmanager
-def running(cluster: Cluster, *arguments: str) -> Iterator["subprocess.Popen[str]"]:
-    command, environment = [PROGRAM, *arguments], cluster.environment
+def running(cluster: Cluster, *arguments: str, token: str = "") -> Iterator["subprocess.Popen[str]"]:
+    command, environment = (
+        [PROGRAM, *arguments],
+        cluster.environment | ({"EMBEDPS_TOKEN": token} if token else {}),
+    )
     with subprocess.Popen(
         command, env=environment, stderr=subprocess.PIPE, text=True, **OWN_GROUP
     ) as process:

@@ -6,11 +6,15 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, StartCluster
-from snapshots import count
+from bucket import S3
+from cluster import PATIENCE_S, StartCluster, eventually
+from snapshots import count, remote, s3, stored_rows
 from test_full_cluster import fill
+from test_large_backups import running
 from test_recover_from_snapshot import destroy, snapshot
 from test_recover_plans import shard_apart_from_the_catalog
+
+__all__ = ["remote", "s3"]  # fixtures
 
 SMALL = ["--memory-limit", "256MiB"]
 
@@ -44,3 +48,25 @@ def test_another_clusters_snapshot_does_not_take_the_last_room_from_other_tables
         client.drop_table("training")
         client.restore(tmp_path)
         assert (client.table("stream").pull(np.arange(1000)) == 1).all()
+
+
+def test_a_restore_under_new_names_gives_way_to_training(
+    s3: S3, remote: str, start_cluster: StartCluster
+) -> None:
+    """The node has room for about 253,000 rows. The restore waits for its last file while training grows."""
+    cluster = start_cluster(1, shards=8, replicas=1, serve_arguments=["--memory-limit", "512MiB"])
+
+    def grow(table: embedps.Table, rows: int) -> None:
+        for ids in np.arange(rows).reshape(-1, 500):
+            count(table, ids).result(PATIENCE_S)
+
+    with cluster.connect() as client:
+        grow(client.table("old", 256), 190_000)
+        cluster.run("snapshot", remote)
+        client.drop_table("old")
+        s3.hang_at("-00007-00000.parquet")
+        with running(cluster, "restore", remote, "--prefix=exp.") as restore:
+            eventually(lambda: stored_rows(cluster) > 150_000, "most of the rows")
+            grow(client.table("t", 256), 240_000)
+            s3.wake.set()
+            assert "nothing was restored" in restore.communicate(timeout=PATIENCE_S)[1]

@@ -74,3 +74,35 @@ def test_a_copy_that_fails_after_its_status_is_made_again(
     s3.fault = lambda it: next(faults, None) if "HTTP_X_AMZ_COPY_SOURCE" in it else None
     assert_round_trip(client, name, remote)
     assert not list(faults)
+
+
+@pytest.mark.parametrize(
+    ("method", "fault"),
+    [("PUT", "400 ThrottlingException"), ("PUT", "400 BadDigest"), ("POST", "200 ServiceUnavailable")],
+)
+def test_what_amazons_clients_retry_is_retried(
+    s3: S3, client: embedps.Client, name: str, remote: str, method: str, fault: str
+) -> None:
+    faults = iter([fault])
+    s3.fault = lambda it: next(faults, None) if it["REQUEST_METHOD"] == method else None
+    assert_round_trip(client, name, remote)
+    assert not list(faults)
+
+
+def test_a_name_does_not_make_an_error_transient(s3: S3, client: embedps.Client, name: str) -> None:
+    tries = []
+    s3.fault = lambda it: tries.append(it) or "403 AccessDenied"
+    with pytest.raises(embedps.SnapshotError, match="AccessDenied"):
+        client.snapshot("s3://bucket/SlowDown", tables=[client.table(name, 1)], timeout=3)
+    assert len(tries) == 1
+
+
+def test_a_request_ends_when_it_is_idle_and_not_while_it_moves(
+    s3: S3, client: embedps.Client, name: str, remote: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The first large upload is never answered, and each copy takes twice the time that may be idle."""
+    monkeypatch.setenv("AWS_TIMEOUT", "3s")
+    faults, s3.copy_s = iter(["silence"]), 6
+    s3.fault = lambda it: next(faults, None) if int(it.get("CONTENT_LENGTH") or 0) > 300_000 else None
+    assert_round_trip(client, name, remote)
+    assert not list(faults)

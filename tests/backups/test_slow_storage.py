@@ -25,13 +25,14 @@ def test_a_snapshot_gets_over_a_narrow_link_to_s3(s3: S3, remote: str, start_clu
         "tc qdisc add dev lo parent 1:1 tbf rate 100mbit burst 64k latency 100ms;"
         f"tc filter add dev lo parent 1: protocol ip u32 match ip dport {port} 0xffff flowid 1:1"
     )
+    cluster.environment["AWS_TIMEOUT"] = "20s"
     cluster.run("snapshot", remote)
 
 
 def test_a_download_goes_on_however_often_it_is_cut_off(
     s3: S3, remote: str, start_cluster: StartCluster
 ) -> None:
-    """So it is on a narrow link, every 30 s. The library for S3 gives up after ten times or three minutes."""
+    """The library for S3 gives up after ten times or three minutes."""
     cluster = start_cluster(1, shards=1, replicas=1)
     with cluster.connect() as client:
         table, random = client.table("t", 256), np.random.default_rng(0)

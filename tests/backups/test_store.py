@@ -1,10 +1,13 @@
 """The files that checkpoints keep beside their snapshots behave alike on a disk and in S3."""
 
+import random
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 import embedps
+from bucket import S3
 from cluster import PATIENCE_S
 from embedps._store import Store
 from snapshots import counters, remote, s3
@@ -50,3 +53,22 @@ def test_nothing_is_deleted_through_a_link(tmp_path: Path) -> None:
     (tmp_path / "old/link").symlink_to(tmp_path / "archive")
     store.delete_folder("old")
     assert store.list() == ({}, ["archive"]) and store.read("archive/file") == b"kept"
+
+
+def test_a_large_file_goes_to_s3_in_parts_and_replaces_none(s3: S3, remote: str, tmp_path: Path) -> None:
+    """This storage takes 20 MiB in a request, where Amazon's takes 5 GiB. It fails one part at first."""
+    store, contents, faults = Store(remote), random.randbytes(40 << 20), iter(["reset"])
+
+    def fault(request: dict[str, Any]) -> str | None:
+        if int(request.get("CONTENT_LENGTH") or 0) > 20 << 20:
+            return "400 EntityTooLarge"
+        return next(faults, None) if "partNumber=2" in request["QUERY_STRING"] else None
+
+    s3.fault = fault
+    (tmp_path / "large").write_bytes(contents)
+    for _ in range(2):
+        store.copy("dense/large", str(tmp_path))
+    (tmp_path / "large").write_bytes(contents[::-1])
+    with pytest.raises(FileExistsError):
+        store.copy("dense/large", str(tmp_path))
+    assert store.read("dense/large") == contents and "<Upload>" not in s3.call("GET", "?uploads")

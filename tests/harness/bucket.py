@@ -6,10 +6,12 @@ import socket
 import struct
 import threading
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import pytest
+
+from waiting import elapse
 
 
 def _fail(fault: str, request: dict[str, Any], start_response: Any) -> list[bytes]:
@@ -19,8 +21,19 @@ def _fail(fault: str, request: dict[str, Any], start_response: Any) -> list[byte
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         socket.close(connection.detach())
         raise ConnectionResetError
+    if fault == "silence":
+        request["werkzeug.socket"].recv(1)  # until the client leaves
+        raise ConnectionResetError
     start_response(fault, [("Content-Type", "application/xml")])
     return [b" " if fault == "200 OK" else f"<Error><Code>{fault.split()[1]}</Code></Error>".encode()]
+
+
+def _copy_slowly(seconds: int, application: Any, request: Any, start_response: Any) -> Iterator[bytes]:
+    start_response("200 OK", [])
+    for _ in range(5 * seconds):
+        yield b" "
+        elapse(0.2, "the copy takes its time")
+    yield from application(request, lambda *_: None)
 
 
 class S3:
@@ -32,7 +45,9 @@ class S3:
         self.hang_after(0)
         # Longer answers of `hanging_endpoint` break off there.
         self.most_bytes: int | None = None
-        # For each request to `hanging_endpoint`: None, "reset", or a status with S3's code.
+        # For how many seconds the answer to a copy brings only blanks, as S3's does until the copy is done.
+        self.copy_s = 0
+        # For each request to `hanging_endpoint`: None, "reset", "silence", or a status with S3's code.
         self.fault: Callable[[dict[str, Any]], str | None] = lambda _: None
 
         def hanging(*request: Any) -> Any:
@@ -42,6 +57,8 @@ class S3:
                 self.hung.append(request[0]["PATH_INFO"])
                 self.hangs.set()
                 self.wake.wait()
+            if self.copy_s and "HTTP_X_AMZ_COPY_SOURCE" in request[0]:
+                return _copy_slowly(self.copy_s, application, *request)
             answer = application(*request)
             return answer if self.most_bytes is None else [b"".join(answer)[: self.most_bytes]]
 

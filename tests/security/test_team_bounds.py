@@ -88,6 +88,30 @@ def test_a_team_reserves_no_more_than_its_quota(start_cluster: StartCluster, dim
     assert reserved_mib <= 10, f"they reserve {reserved_mib:.0f} MiB. {cluster.run('quota').stdout}"
 
 
+def test_a_team_that_uses_its_whole_quota_is_restored_in_parts(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(1, replicas=1, shards=24)
+    cluster.run("quota", "ads.", "16MiB")
+    with (
+        cluster.connect() as operator,
+        Holder(cluster, "ads.").connect() as team,
+        ThreadPoolExecutor() as pool,
+    ):
+        table, max_rows = team.table("ads.t", 4, lifetime=SMALL), 0
+        for bit in reversed(range(6, 24)):
+            with suppress(embedps.Error):
+                table.alter(lifetime=embedps.Lifetime(max_rows=max_rows + 2**bit))
+                max_rows += 2**bit
+        table.load(np.ones((100, 4), np.float32))
+        team.snapshot(tmp_path).result(PATIENCE_S)
+        for client in operator, team:
+            client.table("ads.t").load(np.zeros((100, 4), np.float32))
+            for part in [pool.submit(client.restore, tmp_path, part=(nth, 2)) for nth in range(2)]:
+                part.result()
+            assert client.table("ads.t").pull(np.arange(100)).all()
+
+
 def test_a_teams_restore_leaves_other_teams_room_to_train(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:

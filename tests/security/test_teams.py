@@ -22,8 +22,8 @@ IDS, ONES = np.arange(100), np.ones((100, 2), dtype=np.float32)
 class Team:
     """It has a new prefix, and a train token for that."""
 
-    def __init__(self, cluster: Cluster) -> None:
-        self.cluster, self.prefix = cluster, f"team{secrets.token_hex(4)}."
+    def __init__(self, cluster: Cluster, prefix: str = "") -> None:
+        self.cluster, self.prefix = cluster, prefix or f"team{secrets.token_hex(4)}."
         self.token = cluster.run("token", "--role", "train", "--prefix", self.prefix).stdout.strip()
 
     def connect(self, writer: str | None = None) -> embedps.Client:

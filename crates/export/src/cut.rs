@@ -3,6 +3,7 @@
 //! A part of a snapshot takes no cut of its own. It reads the ticket's, or fails. So however late or often a part is run, all parts
 //! with one ticket are of one moment.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
@@ -15,6 +16,7 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::absent::check_vacancies;
 use crate::job::Job;
 use crate::leases::hold;
 use crate::manifest::sha256;
@@ -186,6 +188,18 @@ async fn choose_tables(job: &Job<'_>, names: Option<&[String]>) -> Result<Vec<Ta
             bail!(embedps_client::Error::NoSuchTable(name.clone()));
         }
         tables.retain(|table| names.contains(&table.name));
+    } else {
+        // Those that a restore has dropped to make room are cut too, so that the snapshot says that it lacks them.
+        let map = job.admin.whole_map(&job.client.map(), job.patience).await?;
+        let known = BTreeSet::from_iter(tables.iter().map(|table| table.name.clone()));
+        let is_known =
+            |it: &Table| known.contains(&it.name) || tables.binary_search_by_key(&it.id, |it| it.id).is_ok();
+        let more = Vec::from_iter(
+            map.tables.visible().chain(map.awaiting_restore()).filter(|it| !is_known(it)).cloned(),
+        );
+        tables.extend(more);
+        tables.sort_by_key(|table| table.id);
+        check_vacancies(&map, &Vec::from_iter(tables.iter().map(|table| &*table.name)))?;
     }
     ensure!(!tables.is_empty(), "there is no table to take a snapshot of");
     Ok(tables)

@@ -2,34 +2,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use futures_util::future::select;
 use futures_util::{TryStreamExt, stream};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::AmazonS3;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{
-    ClientConfigKey, Error, GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode,
-};
+use object_store::{Error, GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode};
 
 use crate::job::PARALLEL_LOADS;
-use crate::retry::{Backoff, may_pass, missing_copy, no_retries};
+use crate::s3::{self, Backoff, PART_BYTES, may_pass, missing_copy, upload_in_parts};
 
-/// The library ends a request to S3 after 30 s, even while its bytes move. So a larger file than this gets longer...
-const MAX_QUICK_BYTES: usize = 256 << 10;
-/// ...namely this long, which is enough for the files of a snapshot at 1 Mbit/s...
-const UPLOAD_TIMEOUT: &str = "2h";
-/// ...as long as S3 answers another request this often.
-const UPLOAD_CHECK_PERIOD: Duration = Duration::from_secs(15);
 /// Of the storage that users may mean, whether or not it is supported.
 const SCHEMES: [&str; 14] =
     ["s3", "s3a", "s3n", "gs", "gcs", "az", "abfs", "abfss", "oss", "r2", "hdfs", "http", "https", "file"];
@@ -50,8 +40,8 @@ impl Listing {
 #[derive(Clone)]
 pub(crate) struct Folder {
     store: Arc<dyn ObjectStore>,
-    /// The same with more patience, for large files on their way to S3.
-    uploads: Option<AmazonS3>,
+    /// The same, if it is in S3.
+    s3: Option<AmazonS3>,
     path: Path,
     /// The same, if it is on this machine.
     local: Option<PathBuf>,
@@ -62,24 +52,11 @@ pub(crate) struct Folder {
 }
 
 impl Folder {
-    /// S3 is set up by the usual `AWS_*` variables.
     pub(crate) fn open(location: &str, patience: Duration) -> Result<Self> {
-        let (mut local, mut uploads) = (None, None);
+        let (mut local, mut s3) = (None, None);
         let (store, path): (Arc<dyn ObjectStore>, _) = if let Some(rest) = location.strip_prefix("s3://") {
-            // It fails only if another part of the program has chosen already.
-            #[allow(deprecated, reason = "the other provider takes minutes to compile")]
-            let _ = rustls::crypto::ring::default_provider().install_default();
             let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-            // An endpoint is plain HTTP only if the user has named one that is.
-            let builder = AmazonS3Builder::from_env()
-                .with_bucket_name(bucket)
-                .with_allow_http(true)
-                .with_retry(no_retries());
-            if std::env::var_os("AWS_TIMEOUT").is_none() {
-                let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
-                uploads = Some(builder.clone().with_config(timeout, UPLOAD_TIMEOUT).build()?);
-            }
-            (Arc::new(builder.build()?), Path::parse(prefix)?)
+            (Arc::new(s3.insert(s3::open(bucket)?).clone()), Path::parse(prefix)?)
         } else {
             anyhow::ensure!(!location.contains("://"), "{location} is neither a path nor s3://bucket/prefix");
             check_location(location)?;
@@ -88,7 +65,7 @@ impl Folder {
                 Path::from_absolute_path(local.insert(resolve(location)?))?,
             )
         };
-        Ok(Self { store, uploads, path, local, patience, location: location.into() })
+        Ok(Self { store, s3, path, local, patience, location: location.into() })
     }
 
     /// The folder and the name, if the location is in fact a file.
@@ -184,28 +161,24 @@ impl Folder {
     /// found one, which may be that of its own earlier try.
     pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
         let path = self.child(name)?;
-        let put = async |store: &dyn ObjectStore| {
-            self.backoff().run(|| store.put_opts(&path, bytes.clone().into(), PutMode::Create.into())).await
-        };
-        let written = match self.uploads.as_ref().filter(|_| bytes.len() > MAX_QUICK_BYTES) {
-            Some(uploads) => select(pin!(put(uploads)), pin!(self.silence(&path))).await.factor_first().0,
-            None => put(&*self.store).await,
-        };
-        match written {
-            // The library says the same of a conflict with a write that may yet fail.
-            Err(error @ Error::AlreadyExists { .. }) if !may_pass(&error) => Ok(false),
+        let put = || self.store.put_opts(&path, bytes.clone().into(), PutMode::Create.into());
+        match self.backoff().run(put).await {
+            Err(Error::AlreadyExists { .. }) => Ok(false),
             other => other.map(|_| true).with_context(|| format!("cannot write {name} in {}", self.location)),
         }
     }
 
-    /// Ends once the storage no longer answers.
-    async fn silence<T>(&self, path: &Path) -> Result<T, Error> {
-        loop {
-            tokio::time::sleep(UPLOAD_CHECK_PERIOD).await;
-            if let Err(error @ Error::Generic { .. }) = self.backoff().run(|| self.store.head(path)).await {
-                return Err(error);
-            }
+    /// As [`Self::create`], with the contents of a file that has just been opened.
+    pub(crate) async fn create_from(&self, name: &str, mut file: File) -> Result<bool> {
+        if let Some(s3) = &self.s3
+            && file.metadata()?.len() > PART_BYTES
+        {
+            let uploaded = upload_in_parts(s3, &self.child(name)?, file, self.patience).await;
+            return uploaded.with_context(|| format!("cannot write {name} in {}", self.location));
         }
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
+        self.create(name, bytes.into()).await
     }
 
     /// Renames a file of this size to a name that no other has had. In S3 the old one goes only once its copy has been seen.

@@ -15,8 +15,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use embedps_admin::{RENEWAL_PERIOD, Staged};
 use embedps_client::{Edit, Error, Keys, PushPlan, abridge};
-use embedps_protocol::MAX_STALENESS;
-use embedps_table::{Capacity, Eviction, Init, Optimizer, Rate, Table, TableSpec};
+use embedps_protocol::{LEDGER_INFIX, LEDGER_SPEC, MAX_STALENESS};
+use embedps_table::{Capacity, Eviction, Rate, Table, TableSpec};
 use tokio::time::{Instant, sleep};
 
 use crate::job::Job;
@@ -24,15 +24,13 @@ use crate::load::await_saved;
 use crate::manifest::sha256;
 use crate::staging::{Filler, Staging, beside, explain};
 
-/// A row has a part's [`Step`], whether the old tables go first, and a number that changes while the part runs.
-const SPEC: TableSpec = TableSpec::new(3, Optimizer::Sgd { lr: 0.0 }, Init::Zeros, 0);
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
-/// Names begin as the first table's does, which keeps them within a token's prefix.
-const MAX_STEM_BYTES: usize = 220;
+/// Of the first table's name, in those of the ledger and its writers.
+const MAX_STEM_BYTES: usize = 219;
 /// In each shard, for a split that ends just before the ledger is staged. None ends after that.
 const SPARE_ROWS: u64 = 32;
 
-/// Of one part.
+/// Of one part: its [`Step`], whether the old tables go first, and a number that changes while it runs.
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Row {
     /// The last that it has taken.
@@ -66,19 +64,22 @@ pub(crate) async fn run_part(
     filler: &impl Filler,
 ) -> Result<(Vec<Table>, Vec<String>)> {
     let (job, failed) = (staging.job, || staging.failed());
-    let stem = format!("{}.restore", &tables[0].0[..tables[0].0.floor_char_boundary(MAX_STEM_BYTES)]);
+    // A token must keep within its prefix. Anybody else keeps out of the first table's, and so out of its team's quota and reach.
+    let outside = if job.admin.prefix().is_some() { "" } else { "_" };
+    let stem =
+        format!("{outside}{}{LEDGER_INFIX}", &tables[0].0[..tables[0].0.floor_char_boundary(MAX_STEM_BYTES)]);
     let staging_all = async {
         // Rows that a shard has acknowledged in another history may be gone.
         job.client.tables(job.patience).await?;
         let recovered =
             Vec::from_iter(job.client.map().shards.iter().map(|it| it.history.0).filter(|it| *it != 0));
         let name = format!(
-            "{stem}-{:.16}",
+            "{stem}{:.16}",
             sha256(format!("{subject}/{}/{recovered:?}", job.part.count).as_bytes())?
         );
         // The first table may be under a quota, which admits none without a capacity.
         let capacity = tables[0].1.capacity.map(|_| capacity(job));
-        tables.push((name.clone(), TableSpec { capacity, ..SPEC }, Rate::chosen(0.0)));
+        tables.push((name.clone(), TableSpec { capacity, ..LEDGER_SPEC }, Rate::chosen(0.0)));
         anyhow::Ok(
             job.admin.stage(job.client.map(), staging.purpose, tables, Some(&name), job.patience).await?,
         )
@@ -86,7 +87,7 @@ pub(crate) async fn run_part(
     let staged = staging_all.await.with_context(failed)?;
     let mut tables = Vec::from_iter(staged.tables().cloned());
     let (table, writer) =
-        (tables.pop().expect("the ledger is the last"), format!("{stem}-part-{}", job.part.index));
+        (tables.pop().expect("the ledger is the last"), format!("{stem}part-{}", job.part.index));
 
     let mut warnings = Vec::new();
     let loading = async {

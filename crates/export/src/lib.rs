@@ -6,6 +6,7 @@
 //!
 //! `embedps snapshot` and `embedps restore` use the same files, for several tables as they were at one moment.
 
+mod absent;
 mod backup;
 mod capacity;
 mod chain;
@@ -34,7 +35,7 @@ mod publish;
 mod reader;
 mod repeats;
 mod restore;
-mod retry;
+mod s3;
 mod scan;
 mod series;
 mod shard_range;

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 
 use crate::folder::{Folder, Listing};
-use crate::retry::may_pass;
+use crate::s3::may_pass;
 
 /// What a table is called, the subfolder that holds its log, and a piece of the name of some file there.
 const TABLE_FORMATS: [(&str, &str, &str); 5] = [

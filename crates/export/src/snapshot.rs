@@ -12,6 +12,7 @@ use embedps_table::{Cursor, Order, Table};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::HumanBytes;
 
+use crate::absent::is_restored_within;
 use crate::claim::Claim;
 use crate::columns::Schema;
 use crate::cut::{Ticket, cut};
@@ -146,14 +147,10 @@ async fn left_out(
         return Ok(Vec::new());
     }
     let map = job.admin.whole_map(&job.client.map(), job.patience).await?;
+    let scope = Vec::from_iter(all.iter().map(|table| &*table.name));
     for (nth, Table { id, name, .. }) in &gone {
         let origin = ticket.catalog.as_ref().and_then(|it| it.origins.get(*nth)).unwrap_or(id);
-        // A restored table is still in use, and whoever goes back to this snapshot would expect it to go back too.
-        // But one team's restore must not fail the backup of the others.
-        let is_restored = map.restored_in_place_of(*origin, name).any(|heir| {
-            let team = map.loading_teams.get(&heir.id).filter(|_| ticket.has_all_tables);
-            team.is_none_or(|team| all.iter().all(|table| team.prefix_in(&table.name).is_some()))
-        });
+        let is_restored = is_restored_within(&map, *origin, name, &scope);
         ensure!(!is_restored, "table {name:?} was restored before the snapshot had read it; take another");
         ensure!(
             ticket.has_all_tables && gone.len() < all.len(),

@@ -172,6 +172,7 @@ impl Staging<'_> {
     /// What the rows take at worst, which is no more than as many take now. It is `None` if they replace no row.
     async fn most_bytes(&self, staged: &Staged<'_>, tables: &[Table]) -> Result<Option<u64>> {
         let (Job { admin, client, patience, .. }, mut sum, mut has_old_rows) = (self.job, 0u64, false);
+        embedps_net::failpoints::reach("restore: the old tables are to be measured");
         for table in tables {
             let (rows, row_bytes) = ((self.rows)(table), table.spec.row_memory_bytes());
             let mut bytes = rows.saturating_mul(row_bytes);

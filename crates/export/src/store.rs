@@ -24,6 +24,12 @@ impl Store {
         Ok(self.0.create(name, bytes.clone()).await? || sha256(self.0.read(name).await?)? == sha256(&*bytes)?)
     }
 
+    /// As [`Self::write`], with the contents of the file of that name in another folder. It may be of any size.
+    pub async fn copy(&self, name: &str, source: &Self) -> Result<bool> {
+        let is_new = self.0.create_from(name, source.0.read(name).await?).await?;
+        Ok(is_new || sha256(self.0.read(name).await?)? == sha256(source.0.read(name).await?)?)
+    }
+
     /// `None` if there is no such file.
     pub async fn read(&self, name: &str) -> Result<Option<File>> {
         self.0.read_if_present(name).await

@@ -75,7 +75,7 @@ pub use request::{Answer, ClaimFate, Claims, Decline, LeaderHint, Op, Request, R
 pub use room::{Shortfall, export_limit_bytes, load_limit_bytes, max_push_bytes, row_limit_bytes};
 pub use routing::{Routing, routing_hash};
 pub use settings::{Durability, Settings};
-pub use snapshot::{CutFate, CutStep, RestoreStep};
+pub use snapshot::{CutFate, CutStep, LEDGER_INFIX, LEDGER_SPEC, RestoreStep};
 pub use split::{Bequest, Serial, SplitChange, SplitStep, Splitting, Tenancy};
 pub use time::Time;
 pub use tombstones::Tombstones;

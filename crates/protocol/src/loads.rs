@@ -23,7 +23,7 @@ impl ClusterMap {
     /// Call it after a change. `before` has the tables that were in place, in order.
     pub(crate) fn note_loads(&mut self, change: &Change, before: &[TableId]) {
         self.loads.retain(|id, _| self.tables.get(*id).is_some());
-        self.loading_teams.retain(|id, _| self.tables.get(*id).is_some());
+        self.forget_idle_teams();
         let Change::Restore(step) = change else { return };
         for table in self.tables.visible().filter(|it| before.binary_search(&it.id).is_err()) {
             let restored_as = matches!(step, RestoreStep::Finish { .. }).then(|| name_hash(&table.name));
@@ -31,13 +31,23 @@ impl ClusterMap {
         }
     }
 
-    /// The tables that a restore has put, or is about to put, in the place of a dropped one with this origin and name.
-    pub fn restored_in_place_of(&self, origin: TableId, name: &str) -> impl Iterator<Item = &Table> {
-        self.tables.tables.iter().filter(move |table| match table.staged {
+    pub(crate) fn forget_idle_teams(&mut self) {
+        let is_vacated = |id: &TableId| self.vacated.iter().any(|table| table.id == *id);
+        self.loading_teams.retain(|id, _| self.tables.get(*id).is_some() || is_vacated(id));
+    }
+
+    /// The tables that a restore has put, or is about to put, in the place of a dropped one with this origin and name. If that
+    /// restore has failed after the drop, it is the dropped one itself.
+    pub fn restored_in_place_of(&self, origin: TableId, name: &str) -> Vec<&Table> {
+        let mut heirs = Vec::from_iter(self.tables.tables.iter().filter(|table| match table.staged {
             Some(_) => table.former_names.iter().any(|former| former == name),
             // A restore to another definition gives the table a new origin.
             None => table.origin == origin || self.was_restored_as(table.id, name),
-        })
+        }));
+        if heirs.is_empty() {
+            heirs.extend(self.awaiting_restore().filter(|table| table.origin == origin));
+        }
+        heirs
     }
 
     /// Whether a restore has put the table in place under this name.

@@ -57,7 +57,7 @@ pub struct ClusterMap {
     pub rulings: Rulings,
     /// Of the names that have a tombstone. Since level 3.
     pub next_writer_ids: Arc<NextWriterIds>,
-    /// Of the tables that were staged with a team's token. Since level 4.
+    /// Of the tables that were staged with a team's token, or vacated for such a one. Since level 4.
     pub loading_teams: BTreeMap<TableId, Team>,
 }
 

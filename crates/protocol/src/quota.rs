@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use embedps_table::{Portion, TableSet, TableSpec};
 
 use crate::snapshot::restores_crossed_by_renames;
-use crate::{Change, ClusterMap, Level, Prefix, RestoreStep, Team};
+use crate::{Change, ClusterMap, LEDGER_INFIX, LEDGER_SPEC, Level, Prefix, RestoreStep, Team};
 
 /// Every map and every copy carries them all.
 pub const MAX_TABLES: usize = 4096;
@@ -17,6 +17,8 @@ const EMPTY_TABLE_BYTES: u64 = 1 << 10;
 /// What a team's former names may take in every replica: enough for one table to have all that it may, and some for each other.
 const FORMER_NAME_BYTES: usize = 32 << 10;
 const FORMER_NAME_BYTES_PER_TABLE: usize = 320;
+/// The rows in each shard that the table in which a restore's parts meet may have beyond a quota. That is enough for 2,000 parts.
+const LEDGER_ROWS_PER_SHARD: u64 = 4096;
 
 /// What some tables may take. The order is that of the fields.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,7 +72,8 @@ impl ClusterMap {
     /// Says why the team may not make the change, if that would exceed a quota or the room for tables, or exceed it further.
     pub fn check_bounds(&self, change: &Change, team: Team) -> Result<(), String> {
         let changed = self.after(change);
-        self.check_quotas(&changed, &self.table_price(self.splitting.wanted_shards))?;
+        let price = self.table_price(self.splitting.wanted_shards);
+        self.check_quotas(&changed, &price, self.ledger_in(change).map_or(0, &price))?;
         check_renames(&self.tables, &changed.tables, team)?;
         // The logs of levels 2 and 3 let such a rename pass, so there only the leader refuses it.
         if self.level == Level::FIRST || self.level >= Level::FOURTH {
@@ -102,10 +105,11 @@ impl ClusterMap {
     /// The verdict on an entry of level 1, which counts `max_rows` and `candidates` alone.
     pub fn check_bounds_at_first_level(&self, change: &Change) -> Result<(), String> {
         let shards = self.shard_ids().count() as u64;
-        self.check_quotas(&self.after(change), &|spec| {
+        let price = |spec: &TableSpec| {
             let row_bytes = spec.capacity.map_or(0, |it| it.max_rows.saturating_mul(spec.row_memory_bytes()));
             row_bytes.saturating_add(spec.count_bytes() * shards)
-        })
+        };
+        self.check_quotas(&self.after(change), &price, 0)
     }
 
     fn after(&self, change: &Change) -> Self {
@@ -114,7 +118,22 @@ impl ClusterMap {
         changed
     }
 
-    fn check_quotas(&self, changed: &Self, price: &impl Fn(&TableSpec) -> u64) -> Result<(), String> {
+    /// The table that a restore in parts stages besides the snapshot's. A team at its quota must be able to restore its tables.
+    fn ledger_in<'a>(&self, change: &'a Change) -> Option<&'a TableSpec> {
+        let Change::Restore(RestoreStep::Begin { tables, .. }) = change else { return None };
+        let (name, spec, _) = tables.last().filter(|_| self.level >= Level::FOURTH)?;
+        let is_small = spec.max_rows() <= LEDGER_ROWS_PER_SHARD * self.shards.len() as u64;
+        (name.contains(LEDGER_INFIX) && is_small && TableSpec { capacity: None, ..*spec } == LEDGER_SPEC)
+            .then_some(spec)
+    }
+
+    /// `spare_bytes` may lie beyond a quota.
+    fn check_quotas(
+        &self,
+        changed: &Self,
+        price: &impl Fn(&TableSpec) -> u64,
+        spare_bytes: u64,
+    ) -> Result<(), String> {
         for (prefix, max_bytes) in &changed.quotas {
             let [before, after] = [self, changed].map(|map| prefix.reserved(&map.tables, price));
             // Only `recover`, a split or an upgrade can have left it over, and the team must then be able to shrink its tables.
@@ -124,7 +143,7 @@ impl ClusterMap {
                 return Err(format!(
                     "under a quota, each table whose name begins with \"{prefix}\" needs a Lifetime with max_rows"
                 ));
-            } else if after > allowed && after.bytes > *max_bytes {
+            } else if after > allowed && after.bytes > max_bytes.saturating_add(spare_bytes) {
                 return Err(format!(
                     "the tables whose names begin with \"{prefix}\" could take {} MiB, and their quota is {} MiB; lower a \
                      max_rows, drop a table, or raise it with `embedps quota`",

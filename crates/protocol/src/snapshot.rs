@@ -2,10 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use embedps_table::{Cursor, Loss, Rate, Table, TableId, TableSet, TableSpec};
+use embedps_table::{Cursor, Init, Loss, Optimizer, Rate, Table, TableId, TableSet, TableSpec};
 use serde::{Deserialize, Serialize};
 
 use crate::Level;
+
+/// The parts of a restore meet in one more staged table, the *ledger*. It has this in its name.
+pub const LEDGER_INFIX: &str = ".restore-";
+/// That of a ledger, which may also have a capacity.
+pub const LEDGER_SPEC: TableSpec = TableSpec::new(3, Optimizer::Sgd { lr: 0.0 }, Init::Zeros, 0);
 
 /// What a snapshot asks of one shard. `key` is drawn by the asker, so nobody else can end its cut.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -147,8 +152,6 @@ pub(crate) fn restores_crossed_by_renames(before: &TableSet, after: &TableSet) -
 
 #[cfg(test)]
 mod tests {
-    use embedps_table::{Init, Optimizer};
-
     use super::*;
 
     const SPEC: TableSpec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);

@@ -16,6 +16,11 @@ impl ClusterMap {
         self.vacated.iter().find(has_had).or_else(|| self.tables.formerly_named(name))
     }
 
+    /// The tables that a restore has dropped to make room, and has yet to replace.
+    pub fn awaiting_restore(&self) -> impl Iterator<Item = &Table> {
+        self.vacated.iter().filter(|table| !table.is_parked())
+    }
+
     /// The vacated tables count towards the bounds on names.
     pub(crate) fn tables_and_vacated(&self) -> Cow<'_, TableSet> {
         let mut all = Cow::Borrowed(&self.tables);
@@ -30,7 +35,15 @@ impl ClusterMap {
     pub(crate) fn follow_restore(&mut self, step: &RestoreStep) {
         match step {
             &RestoreStep::Vacate { id, version } => {
-                self.vacated.extend(self.tables.in_place(id).filter(|it| it.version == version).cloned());
+                if let Some(old) = self.tables.in_place(id).filter(|it| it.version == version) {
+                    let heir =
+                        self.tables.tables.iter().find(|it| it.staged.is_some() && it.name == old.name);
+                    match heir.and_then(|heir| self.loading_teams.get(&heir.id)) {
+                        Some(team) => self.loading_teams.insert(id, *team),
+                        None => self.loading_teams.remove(&id),
+                    };
+                    self.vacated.push(old.clone());
+                }
                 drop(self.tables.edit(id, version, &TableEdit::Drop));
             }
             RestoreStep::Release { name } => {

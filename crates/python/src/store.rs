@@ -39,6 +39,10 @@ impl Store {
         raised(block_on(py, self.open()?.write(name, Bytes::from_owner(data)))?)
     }
 
+    fn copy(&self, py: Python, name: &str, source: &Self) -> PyResult<bool> {
+        raised(block_on(py, self.open()?.copy(name, &source.open()?))?)
+    }
+
     /// The caller must close it.
     fn read(&self, py: Python, name: &str) -> PyResult<Option<RawFd>> {
         Ok(raised(block_on(py, self.open()?.read(name))?)?.map(IntoRawFd::into_raw_fd))

@@ -6,7 +6,7 @@
 //! and each node promises that from the other half, or declines. Nobody waits for a promise to end, so there is no deadlock.
 //!
 //! A node at its limit is **full**. Its shards then weigh every push, and take those that add no row.
-//! An import, or a restore that replaces no table, may go on a little further than any pushes could have.
+//! An import may go on a little further than any pushes could have. So may a restore that replaces no table, unless other tables grow.
 //!
 //! A table with a capacity counts as full from its creation. So no leader asks for room for its rows, and no others can take theirs.
 //!
@@ -51,6 +51,8 @@ pub(crate) struct Memory {
     pub(crate) unfit_restore: Option<u64>,
     /// The key of the restore that has crowded this node and is still here, and for how many ticks.
     given_up: Option<(u64, u32)>,
+    /// The least that the other tables' rows have taken since some were staged.
+    least_unstaged_bytes: Option<u64>,
     /// When the node last had room, or was asked to make some by dropping a table.
     pub(crate) relieved_at: Time,
 }
@@ -62,6 +64,14 @@ impl Memory {
         let earlier = earlier.map(|(key, ticks)| (key, ticks.saturating_add(1)));
         self.given_up = earlier.or(key.filter(|_| is_crowded).map(|key| (key, 1)));
         self.given_up.is_some()
+    }
+
+    /// At each tick, with what all rows take. Tells by how much the other tables have grown beside the staged ones.
+    pub(crate) fn growth_beside_restores(&mut self, row_bytes: u64, staged_bytes: u64) -> u64 {
+        let bytes = row_bytes.saturating_sub(staged_bytes);
+        let least_bytes = self.least_unstaged_bytes.map_or(bytes, |least| least.min(bytes));
+        self.least_unstaged_bytes = (staged_bytes > 0).then_some(least_bytes);
+        bytes - least_bytes
     }
 
     /// All requests for memory share one deadline. If each had its own, the pushes queued behind them would starve.

@@ -99,7 +99,7 @@ class Dense:
         with tempfile.TemporaryDirectory() as folder:
             yield Path(folder)
             for file in Path(folder).iterdir():
-                self._store.write(file.name, file.read_bytes())
+                self._store.copy(file.name, folder)
 
     def frozen(self) -> Any:
         """What `save` was given, or None if an older release wrote the folder."""

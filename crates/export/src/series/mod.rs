@@ -29,6 +29,7 @@ use self::order::Order;
 use self::parts::{Board, Plan};
 use self::read_back::read_back;
 use self::retention::{Retention, delete_snapshot};
+use crate::absent::check_vacancies;
 use crate::cut::{Ticket, cut};
 use crate::finished::Finished;
 use crate::folder::Folder;
@@ -141,8 +142,9 @@ impl<'a> Series<'a> {
     /// Leaves out the tables that have been dropped. A name that the series has never held stays, as the mistake that it is.
     async fn present_names(&self, warn: impl Fn(String)) -> Result<Option<Vec<String>>> {
         let Some(names) = &self.names else { return Ok(None) };
-        let tables = self.job.client.tables(self.job.patience).await?;
-        let tables = BTreeSet::from_iter(tables.into_iter().map(|it| it.name));
+        let map = self.job.admin.whole_map(&self.job.client.map(), self.job.patience).await?;
+        check_vacancies(&map, &Vec::from_iter(names.iter().map(String::as_str)))?;
+        let tables = BTreeSet::from_iter(map.tables.visible().map(|it| &it.name));
         let (present, gone): (Vec<_>, Vec<_>) = names.iter().cloned().partition(|it| tables.contains(it));
         if gone.is_empty() || present.is_empty() {
             return Ok(Some(names.clone()));

@@ -28,7 +28,7 @@ impl Prefix {
                 // A table may have been restored under a name outside the prefix.
                 let own = map.tables.visible().filter(|it| map.was_restored_as(it.id, &it.name));
                 map.loads = own.map(|it| (it.id, map.loads[&it.id])).collect();
-                map.loading_teams.retain(|id, _| map.tables.get(*id).is_some());
+                map.forget_idle_teams();
                 map.rulings = Default::default();
             }
             Answer::Table { table, .. } => _ = self.shows(table),

@@ -104,6 +104,7 @@ impl Node {
 
     /// See [`crate::memory`].
     fn give_room(&mut self, memory_bytes: u64, staged_bytes: u64) {
+        let growth_bytes = self.cx.memory.growth_beside_restores(self.row_bytes(), staged_bytes);
         let (cx, replicas) = (&mut self.cx, &mut self.replicas);
         cx.memory
             .tick(memory_bytes, replicas.values().map(|it| it.machine().rows().unmeasured_bytes()).sum());
@@ -124,11 +125,16 @@ impl Node {
         let is_at_limit = memory_bytes >= cx.memory.limit_bytes(&cx.limits)
             || cx.memory.ledger.for_restores(&cx.limits) == 0;
         // Tables that are still empty would free next to nothing.
-        let could_make_room = |key| {
-            staged_bytes > cx.limits.row_bytes / 256
-                && cx.map.as_ref().is_some_and(|map| map.tables.is_replaced_by(key))
+        let notable_bytes = cx.limits.row_bytes / 256;
+        // One that replaces nothing may fill the node, unless training needs the room. One that has dropped tables must end.
+        let must_give_way = |key| {
+            cx.map.as_ref().map(|map| &map.tables).is_some_and(|tables| {
+                let has_dropped = tables.staged_by(key).any(|it| it.former_names.contains(&it.name));
+                tables.is_replaced_by(key) || (growth_bytes > notable_bytes && !has_dropped)
+            })
         };
-        let is_crowded = allotment.is_awaited() || (is_at_limit && key.is_some_and(could_make_room));
+        let is_crowded = allotment.is_awaited()
+            || (is_at_limit && staged_bytes > notable_bytes && key.is_some_and(must_give_way));
         if cx.memory.judge_restore(key, is_crowded)
             && let Some(key) = key
         {

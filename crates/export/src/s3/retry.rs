@@ -5,38 +5,25 @@
 
 use std::time::Duration;
 
-use object_store::{Error, RetryConfig};
+use object_store::Error;
+use object_store::client::HttpError;
 use tokio::time::{Instant, sleep};
+
+use super::transport::passing;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const MAX_PAUSE: Duration = Duration::from_secs(5);
-/// S3 may fail a copy after it has sent the status 200, which the library notices only for some errors.
-const MISSING_COPY: &str = "the storage has confirmed a copy that it has not made";
-/// The library tells the status and S3's code only in the text of its errors.
-const SIGNS_OF_PASSING_ERRORS: [&str; 9] = [
-    MISSING_COPY,
-    "HTTP error",
-    "status code: 5",
-    "status code: 408",
-    "status code: 409",
-    "status code: 429",
-    "RequestTimeout",
-    "InternalError",
-    "SlowDown",
-];
 
-pub(crate) fn no_retries() -> RetryConfig {
-    RetryConfig { max_retries: 0, ..RetryConfig::default() }
-}
-
+/// S3 may fail a copy after it has sent the status 200, and not say why.
 pub(crate) fn missing_copy() -> Error {
-    Error::Generic { store: "S3", source: MISSING_COPY.into() }
+    let source = passing("the storage has confirmed a copy that it has not made".into());
+    Error::Generic { store: "S3", source: source.into() }
 }
 
-/// Whether the same request may succeed later.
+/// Whether the same request may succeed later, as the [transport](super::transport) has judged.
 pub(crate) fn may_pass(error: &Error) -> bool {
-    let text = error.to_string();
-    !matches!(error, Error::NotFound { .. }) && SIGNS_OF_PASSING_ERRORS.iter().any(|sign| text.contains(sign))
+    std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source())
+        .any(|it| it.is::<HttpError>())
 }
 
 /// The pauses between the tries of one request.

@@ -824,3 +824,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5215: A renamed dense layer was left unloaded](5215-a-renamed-layer-was-left-unloaded.md)
 - [5216: Lightning's `BaseFinetuning` raised on a stand-in](5216-finetuning-compared-a-stand-in.md)
 - [5217: Accelerate's clipping raised on several ranks](5217-accelerate-could-not-clip-on-two-ranks.md)
+- [5218: A long restore outlasted the process group's timeout (H135)](5218-a-long-restore-outlasted-the-group.md)
+- [5219: Under NCCL, all ranks would have gathered objects on GPU 0](5219-objects-were-gathered-on-gpu-0.md)
+- [5220: A factor in a `plain=True` step missed the rows (K15)](5220-a-factor-in-a-declared-step.md)
+- [5221: A stand-in's size is right for TorchRec's configs, and otherwise still unknown (K14)](5221-a-stand-ins-size.md)
+- [5222: Clipping by a layer's names, and a cast layer, escaped their checks (K16)](5222-two-checks-with-gaps.md)

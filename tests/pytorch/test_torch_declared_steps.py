@@ -29,6 +29,12 @@ CLIPS: dict[str, Callable[[Any], Any]] = {
     "a norm by hand": lambda p: p.sub_(p.grad / p.grad.pow(2).sum().sqrt().clamp(min=1)),
     "a factor from before the step": lambda p: p.sub_(p.grad.data.mul_(0.2)),
     "a factor by out": lambda p: p.sub_(torch.mul(p.grad, 0.2, out=p.grad)),
+    "a product": lambda p: p.sub_(p.grad * 0.2),
+    "a product of a copy": lambda p: p.sub_(p.grad.detach().clone().mul_(torch.tensor(0.2))),
+    "a product after the decay": lambda p: p.sub_(0.2 * p.grad.add(p, alpha=0.1)),
+    "a product in a momentum": lambda p: torch.zeros_like(p).lerp_(p.grad / 1024, 0.1),
+    "a product by alpha": lambda p: p.add_(p.grad, alpha=-0.2),
+    "many products": lambda p: torch._foreach_mul([p, p.grad], [1.0, 0.2]),
     "many at once": lambda p: torch._foreach_clamp_max_([p.grad], 1.0),
     "a skip": lambda p: p.grad.abs().max() > 1 or p.sub_(p.grad),
 }
@@ -47,9 +53,16 @@ def test_a_declared_step_that_clips_pushes_nothing(counter: Embedding, way: str,
     assert row(counter) == -5 * warm_up
 
 
-def lion(parameter: Any, state: Any, _: Any) -> None:
-    state["mean"] = 0.9 * state.get("mean", torch.zeros_like(parameter.grad)) + 0.1 * parameter.grad
+def lion(parameter: Any, state: Any, group: Any) -> None:
+    beta, _ = group.setdefault("betas", (0.9, 0.99))
+    state["mean"] = beta * state.get("mean", torch.zeros_like(parameter.grad)) + (1 - beta) * parameter.grad
     parameter.add_(state["mean"].sign(), alpha=-0.1)
+
+
+def heavy_ball(parameter: Any, state: Any, group: Any) -> None:
+    momentum = group.setdefault("momentum", 0.9)
+    state["sum"] = state.get("sum", parameter.grad.clone()).mul_(momentum).add_(parameter.grad)
+    parameter.add_(state["sum"], alpha=-0.3)
 
 
 def lamb(parameter: Any, state: Any, _: Any) -> None:
@@ -60,7 +73,7 @@ def lamb(parameter: Any, state: Any, _: Any) -> None:
     parameter.sub_(update * parameter.norm().clamp(0, 10) / (update.norm() + 1e-6))
 
 
-@pytest.mark.parametrize("algorithm", [lion, lamb])
+@pytest.mark.parametrize("algorithm", [lion, heavy_ball, lamb])
 def test_a_declared_algorithm_trains_after_the_loops_clipping(counter: Embedding, algorithm: Any) -> None:
     optimizer = attach(Custom(counter.parameters(), algorithm), plain=True)
     optimizer.register_step_pre_hook(

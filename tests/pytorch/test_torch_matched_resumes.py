@@ -72,6 +72,16 @@ def test_a_step_that_cannot_be_compared_is_refused(client, name, tmp_path, way):
     check_resume(client, model, earlier, False)
 
 
+def test_a_layer_that_cannot_be_compared_is_not_vouched_for_by_an_idle_one(client, name, tmp_path):
+    idle = nn.Linear(1, 1)
+    idle.unused = nn.Parameter(torch.zeros(1))
+    model, earlier, _ = two_steps(client, name, tmp_path, idle)
+    load({"model": model}, tmp_path, client)
+    for it in idle.weight, idle.bias:
+        it.data = it.data.double()
+    check_resume(client, model, earlier, False)
+
+
 def resume_sharded(rank, address, name, folder):
     from torch.distributed.device_mesh import init_device_mesh
     from torch.distributed.fsdp import fully_shard

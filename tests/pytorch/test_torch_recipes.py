@@ -104,16 +104,18 @@ def test_keeping_the_rows_for_a_resume_does_not_cover_a_load_after_training(
     assert row(counter) == -1
 
 
+@pytest.mark.parametrize("is_by_name", [False, True])
 @pytest.mark.parametrize("recurse", [False, True])
 def test_a_collection_is_clipped_as_a_whole_but_not_as_one_layer(
-    client: embedps.Client, name: str, recurse: bool
+    client: embedps.Client, name: str, recurse: bool, is_by_name: bool
 ) -> None:
     """In TorchRec, a collection has all its tables' weights, and each of its layers has one."""
     both = EmbeddingCollection(tables := {key: sums(client, name + key) for key in "ab"})
     optimizer, outputs = SGD(both.parameters(), 1.0), both({"a": IDS, "b": IDS})
     (3 * outputs["a"] + 4 * outputs["b"]).backward()
     with nullcontext() if recurse else pytest.raises(RuntimeError, match="each table by itself"):
-        nn.utils.clip_grad_norm_(both.parameters(recurse), 1.0)
+        by_name = (it for _, it in both.named_parameters(recurse=recurse))
+        nn.utils.clip_grad_norm_(by_name if is_by_name else both.parameters(recurse), 1.0)
         optimizer.step()
     client.flush()
     rows = [it.pull([7]).item() for it in tables.values()]

@@ -288,6 +288,12 @@ def tower(client: embedps.Client, name: str, feature: str, **options: Any) -> An
     return EmbeddingBagCollection.from_configs(client, configs, optimizer=embedps.SGD(LR), **options)
 
 
+def test_a_model_has_as_many_parameters_as_in_torchrec(client: embedps.Client, name: str) -> None:
+    configs = [EmbeddingBagConfig(10 * it, 4 * it, f"{name}{it}", feature_names=["a", "b"]) for it in (1, 2)]
+    both = EmbeddingBagCollection.from_configs(client, configs), torchrec.EmbeddingBagCollection(configs)
+    assert [sum(it.numel() for it in model.parameters()) for model in both] == [200, 200]
+
+
 def test_collections_do_not_share_rows_by_a_name_that_both_use(client: embedps.Client, name: str) -> None:
     users, batch = tower(client, name, "user"), dict.fromkeys(["user", "item"], torch.tensor([[1]]))
     with pytest.raises(ValueError, match="prefix="):

@@ -74,6 +74,7 @@ class Collection(RemoteModule):
         self._features = {key: feature for key, (feature, _) in outputs.items()}
         self._link.configured = list(dict.fromkeys(it for _, it in outputs.values()))
         self._configs = [it.config for it in self._link.configured]
+        self._link.held.elements = sum(it.num_embeddings * it.embedding_dim for it in self._configs)
         for it in self._link.configured:
             it.collection = weakref.ref(self)
 
@@ -90,11 +91,20 @@ class Collection(RemoteModule):
         parameters: Iterator[nn.Parameter] = super().parameters(recurse)
         return parameters if recurse and not self._children.is_asked_for else iter(list(parameters))
 
+    def named_parameters(
+        self, prefix: str = "", recurse: bool = True, remove_duplicate: bool = True
+    ) -> Iterator[tuple[str, nn.Parameter]]:
+        """A program may put these into a generator of its own."""
+        for it in super().named_parameters(prefix, recurse, remove_duplicate):
+            self._link.held.is_one_layer = not recurse or self._children.is_asked_for
+            yield it
+
     def named_children(self) -> Iterator[tuple[str, nn.Module]]:
         self._children.note_question()
         yield from super().named_children()
 
     def named_modules(self, memo: Any = None, *args: Any, **options: Any) -> Iterator[tuple[str, nn.Module]]:
+        self._link.held.is_one_layer = False
         if memo is None:
             self._children.note_question()
         else:
@@ -202,7 +212,7 @@ class EmbeddingBagCollection(Collection):
         """Creates or opens a table for each of TorchRec's `EmbeddingBagConfig`s.
 
         It takes their names, dimensions, features, pooling and initial values. `num_embeddings` sets only the
-        range of those values, and `data_type` is ignored.
+        range of those values and the stand-in's `numel()`, and `data_type` is ignored.
 
         Args:
             prefix: Comes before each config's name in the name of its table. Collections whose configs have

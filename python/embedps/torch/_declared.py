@@ -3,6 +3,7 @@
 The rows get their gradients as they are, and the algorithm sees a zero in their place. A clamp of that zero
 would miss the rows, and its norm would leave them out of the dense layers' clipping, or of a decision to
 skip. So anything but listed arithmetic raises, also on its results. The optimizer's state is its own.
+Of the arithmetic, a factor raises unless it is the update rule's (`_factors.py`).
 """
 
 import threading
@@ -14,7 +15,9 @@ import torch
 from torch import Tensor
 from torch._C import DisableTorchFunctionSubclass as plainly
 
+from embedps.torch import _factors
 from embedps.torch._held import PLAIN_STEP, Held
+from embedps.torch._schedules import Group
 from embedps.torch._sealed import ALIASES, LIKES, SHAPES, find, is_fact, name_of
 
 _ARITHMETIC = {"add", "sub", "mul", "div", "truediv", "neg", "pow", "addcmul", "addcdiv", "lerp"}
@@ -43,17 +46,32 @@ def unwatched() -> Iterator[None]:
 class Watch:
     """The tensors that have come from one stand-in's gradient in one step."""
 
-    def __init__(self, held: Held, gradient: Tensor) -> None:
+    def __init__(self, held: Held, stand_in: Tensor, gradient: Tensor, optimizer: Any, group: Group) -> None:
         self.held, self.memory = held, gradient.data_ptr()
+        self._stand_in, self._optimizer, self._group = stand_in, optimizer, group
         self._tensors: list[Any] = []
         self.refusal: RuntimeError | None = None
-        self.add(gradient)
+        self.add(gradient, 1.0)
 
-    def add(self, tensor: Any) -> None:
+    def add(self, tensor: Any, factor: float | None) -> None:
         """The algorithm has this very object, so it changes its class."""
         if type(tensor) is Tensor:
             tensor.watch, tensor.__class__ = self, _Watched
             self._tensors.append(tensor)
+        if type(tensor) is _Watched:
+            tensor.factor = factor
+
+    def follow(self, name: str, operands: list[Any], options: dict[str, Any]) -> float | None:
+        """Returns the result's factor."""
+        if (operation := _parse(name)[0]) in _VIEWS | {"clone", "neg"}:
+            return getattr(operands[0], "factor", None)
+        if name in ("__rtruediv__", "__rdiv__"):
+            return None
+        factors, result = _factors.follow(operation, operands, options, self._stand_in)
+        for it in factors:
+            if not _factors.is_of_update_rule(it, self._optimizer, self._group):
+                self.refuse(f"{name} for a factor of {it:g}, which is not the optimizer's lr or momentum,")
+        return result
 
     def refuse(self, name: str) -> NoReturn:
         try:
@@ -67,12 +85,14 @@ class Watch:
 
     def end(self) -> None:
         for tensor in self._tensors:
-            del tensor.watch
+            del tensor.watch, tensor.factor
             tensor.__class__ = Tensor
 
 
 class _Watched(Tensor):
     watch: Watch
+    # If it is a multiple of the gradient.
+    factor: float | None
 
     @classmethod
     @torch.compiler.disable
@@ -86,15 +106,16 @@ class _Watched(Tensor):
             is_scaled = operation in ("mul", "div", "truediv") and _has_gradient(written)
             if is_scaled or operation not in _ARITHMETIC | _VIEWS:
                 watch.refuse(name)
+            calls = _calls(args) if name.startswith("_foreach_") else [list(args)]
+            watches = [getattr(find(cls, (it, kwargs)), "watch", None) for it in calls]
+            factors = [it and it.follow(name, own, kwargs) for it, own in zip(watches, calls, strict=True)]
             result = func(*args, **kwargs)
-        if is_in_place or "out" in kwargs:
-            return result
-        if not isinstance(result, list | tuple):
-            watch.add(result)
-            return result
-        for nth, each in enumerate(result):
-            if (source := find(cls, [it[nth] for it in args if isinstance(it, list | tuple)])) is not None:
-                source.watch.add(each)
+        results = result if written is None else written
+        results = results if isinstance(results, list | tuple) else [results]
+        for each, source, factor in zip(results, watches, factors, strict=False):
+            # What is written to in place is the optimizer's state, unless it has come from the gradient.
+            if source is not None and (written is None or type(each) is cls):
+                source.add(each, factor)
         return result
 
 
@@ -107,6 +128,11 @@ def _parse(name: str) -> tuple[str, bool]:
     if not name.startswith("__"):
         return _SYNONYMS.get(operation, operation), name.endswith("_")
     return (operation[1:], operation[0] == "i") if operation[1:] in _ARITHMETIC else (operation, False)
+
+
+def _calls(args: Any) -> list[list[Any]]:
+    """A function for many tensors, as a call for each."""
+    return [[it[nth] if isinstance(it, list | tuple) else it for it in args] for nth in range(len(args[0]))]
 
 
 def _has_gradient(given: Any) -> bool:

@@ -13,6 +13,7 @@ import pickle
 import tempfile
 import warnings
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -72,11 +73,15 @@ class Dense:
                         objects.append(write_item.index.fqn)
                 return data
 
+        class Writer(FileSystemWriter):
+            def write_data(self, *args: Any) -> Any:
+                return ranks.patiently(partial(super().write_data, *args))
+
         def write() -> None:
             with keep_rows(), warnings.catch_warnings(), self._staged() as folder:
                 warnings.filterwarnings("ignore", "torch.distributed is disabled")
                 try:
-                    writer = FileSystemWriter(folder)
+                    writer = Writer(folder)
                     save(state, storage_writer=writer, planner=Planner(), process_group=ranks.group)
                 except CheckpointException as error:
                     raise SnapshotError(f"the dense half could not be saved: {error}") from error
@@ -139,6 +144,8 @@ class Dense:
                 raise SnapshotError(str(error)) from error
 
         reader = ranks.together(self._reader)
+        read_data = reader.read_data
+        reader.read_data = lambda *args: ranks.patiently(partial(read_data, *args))
         with warnings.catch_warnings():
             warnings.filterwarnings("ignore", "torch.distributed is disabled")
             ranks.together(read)

@@ -57,7 +57,11 @@ class _Restore:
         """A frozen parameter is the same at every step, so it proves nothing."""
         is_proved = False
         for layer, name, parameter in () if model is None else _dense_parameters(model):
-            restored = self._checksums.get(layer, {}).get(_key(name, parameter, parameter.dtype))
+            checksums = self._checksums.get(layer, {})
+            restored = checksums.get(_key(name, parameter, parameter.dtype))
+            # It was sharded or cast since, and may be the only one that differs between the two steps.
+            if restored is None and parameter.requires_grad and any(it[0] == name for it in checksums):
+                return False
             if restored is not None:
                 if restored != _checksum(parameter, parameter.dtype):
                     return False
@@ -123,8 +127,8 @@ def refuse_replay() -> None:
         if not all(own.loaded.values()):
             raise RuntimeError(
                 "nothing was pushed, because the dense layers that were loaded in this block of keep_rows() "
-                "differ from those that embedps.torch.load took back with the rows, or none that trains can "
-                "be compared. Give it and the trainer the same model, and checkpoints of the same step. If "
+                "differ from those that embedps.torch.load took back with the rows, or they cannot be "
+                "compared. Give it and the trainer the same model, and checkpoints of the same step. If "
                 "they may differ, use keep_rows(new_batches=True)"
             )
 

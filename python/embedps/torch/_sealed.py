@@ -1,7 +1,8 @@
 """What a stand-in and its gradient have in common. Each has a list of operations, and any other raises.
 
 Neither has any memory, so code below Python, which no list is asked about, raises too. Both show the shape
-`[1, dim]`, of which only the width is true: a table has no number of rows.
+`[1, dim]`, of which only the width is true: a table has no number of rows. Only TorchRec's configs declare
+one, which `numel()` then counts.
 """
 
 from collections.abc import Callable
@@ -11,6 +12,7 @@ import torch
 from torch import Tensor
 
 from embedps.torch._held import Held
+from embedps.torch._norms import caller
 
 WAY_OUT = (
     "they can be clipped with torch.nn.utils, scaled by mul_ and div_, and cleared; for anything else leave "
@@ -87,7 +89,9 @@ def read_shape(held: Held, name: str, func: Any, args: Any, kwargs: Any) -> Any:
         held.misread = f"{name} had read their stand-in, which lacks the rows' size; {WAY_OUT}"
         held.is_size_read = True
     if name in _COUNTS:
-        return UnknownSize(answer, held)
+        # ZeRO shares the parameters out by their sizes, and no rank holds the rows.
+        is_declared = held.elements is not None and name != "__len__" and not caller("_partition_parameters")
+        return UnknownSize(held.elements if is_declared else answer, held)  # type: ignore[arg-type]
     return torch.Size(sizes) if isinstance(answer, torch.Size) else sizes[(*args[1:], *kwargs.values())[0]]
 
 

@@ -192,7 +192,8 @@ class _PlainStep:
                 if is_sparse:
                     set_own_grad(member.stand_in, flag.to_sparse())
                 elif self._is_declared:
-                    self._watches.append(Watch(member.link.held, flag))
+                    watch = Watch(member.link.held, member.stand_in, flag, self._optimizer, member.group)
+                    self._watches.append(watch)
 
     def run_closure(self, *args: Any, **options: Any) -> Any:
         """The closure is the loop's code, so the stand-ins are closed for it."""

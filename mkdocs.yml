@@ -57,6 +57,7 @@ nav:
       - reference/commands.md
       - reference/errors.md
       - reference/pytorch-rules.md
+      - reference/checkpoint-rules.md
       - reference/save-and-load.md
       - reference/client-rules.md
       - reference/table-rules.md

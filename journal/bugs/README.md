@@ -632,6 +632,30 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [4072: A writer could not go on after half a step](4072-a-writer-could-not-go-on-after-half-a-step.md)
 - [4100: A model's `StopIteration` became an error](4100-a-models-stop-iteration-became-an-error.md)
 - [4101: Three loops that still pass the guards (open)](4101-three-loops-that-pass-the-guards.md)
+- [5110: A rare table made `resume` discard all training since the checkpoint](5110-a-rare-table-took-the-rows-back.md)
+- [5111: `resume` took back a table that another job trains](5111-a-resume-took-back-another-jobs-table.md)
+- [5112: A feature that was added again was replaced by its dropped table](5112-a-dropped-table-replaced-its-successor.md)
+- [5113: `resume` undid a clone and swap](5113-a-resume-undid-a-swap.md)
+- [5114: A job that moved back to its first cluster abandoned the second's training](5114-a-job-that-moved-back-lost-its-training.md)
+- [5115: `save` confirmed a checkpoint whose ranks wrote to different folders](5115-a-checkpoint-in-two-folders.md)
+- [5116: One flipped bit in the record deleted a sound checkpoint](5116-a-flipped-bit-deleted-a-checkpoint.md)
+- [5117: An empty folder put untrained dense layers on trained rows](5117-an-empty-folder-beside-trained-rows.md)
+- [5118: One table that was swapped, or dropped and restored, missed samples](5118-one-replaced-table-missed-samples.md)
+- [5119: A fork's first `resume` ignored a `recover`](5119-a-forks-first-resume-ignored-recover.md)
+- [5120: Batches counted twice after a restore of rows that other writers made](5120-restored-rows-of-other-writers.md)
+- [5121: After a rollback to before a feature, `resume` skipped batches](5121-a-stale-table-skipped-batches.md)
+- [5122: A table that was unfrozen during a run was not rolled back](5122-an-unfrozen-table-was-not-rolled-back.md)
+- [5123: A fork of a job without writers started at the wrong step](5123-a-fork-counted-pushes.md)
+- [5124: A kill in an experiment's first `resume` gave it production's rate](5124-an-experiment-got-productions-rate.md)
+- [5125: Changing `merge_ranks` or the ranks after a crash gave wrong rows](5125-a-replay-with-other-shares.md)
+- [5126: After a quiet stream, a job with `offsets` could not restart](5126-a-quiet-stream-blocked-the-restart.md)
+- [5127: `offsets` and `fork` failed under a quota](5127-offsets-and-forks-under-a-quota.md)
+- [5128: With a team's token, `roll_back` took the rows back, raised, and left a job that could not start](5128-a-teams-roll-back-left-a-dead-job.md)
+- [5129: A table whose gradients had all been zero made `roll_back` refuse](5129-zero-gradients-refused-a-roll-back.md)
+- [5130: A failure to delete an old checkpoint left the job with a stale record](5130-a-failed-deletion-left-a-stale-record.md)
+- [5131: `save` could stay refused after a replay](5131-a-save-stayed-refused-after-a-replay.md)
+- [5132: A job with `offsets` went back after any `recover` or restore](5132-offsets-went-back-needlessly.md)
+- [5133: A long replay by hand damaged the dense layers in silence](5133-a-long-replay-by-hand.md)
 
 ## Snapshots, restores and imports
 

@@ -232,6 +232,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [4820: Two of the three unnoticed loops now raise](4820-two-of-the-three-unnoticed-loops.md)
 - [4821: Checkpoints of a model as a whole](4821-a-model-as-a-whole.md)
 - [4822: One update for all ranks' gradients](4822-merging-the-ranks.md)
+- [5100: `Checkpoints` decides from recorded runs](5100-checkpoints-decide-from-recorded-runs.md)
+- [5101: Receipts show that the log of offsets fits the rows](5101-receipts-for-offsets.md)
 
 ## Snapshots, exports and following
 

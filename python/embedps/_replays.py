@@ -4,7 +4,7 @@ Such rows have seen the batch's labels. Dense layers learn to trust that leak, a
 A short replay cannot be avoided, since a crash leaves the shards, and the ranks, at different positions.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 # journal/decisions/4380-restarts-go-on-from-the-rows.md has the damage for each length.
@@ -19,13 +19,24 @@ class Replays:
         self.allowed = max(LEAST_ALLOWED, 2 * max_unacknowledged)
         self._replayed: set[int] = set()
         self._asked_for: list[int] = []
+        self._needed_below = 0
+        # The client's count of pulls at the last replay by hand.
+        self._pulls = 0
         # Whether the last batch was new to the rows.
         self._is_past = False
 
     def begin_again(self) -> None:
         """For a new reading of the positions. A replay that is under way goes on counting."""
+        self._needed_below = 0
         if self._is_past:
             self._replayed.clear()
+
+    def allow_below(self, end: int) -> None:
+        """For a replay without which some rank's batches would be missing, however long it is."""
+        self._needed_below = end
+
+    def is_asked_for(self, number: int) -> bool:
+        return number in self._asked_for
 
     @contextmanager
     def allow(self, number: int) -> Iterator[None]:
@@ -35,9 +46,22 @@ class Replays:
         finally:
             self._asked_for.remove(number)
 
+    def admit_by_hand(self, number: int, is_replay: bool, stats: Callable[[], dict[str, int]]) -> None:
+        """A batch for which no rows were pulled cannot have trained dense layers on them."""
+        if is_replay:
+            pulls, self._pulls = self._pulls, stats()["pulls"]
+            if pulls == self._pulls:
+                return
+        self.admit(number, is_replay)
+
     def admit(self, number: int, is_replay: bool) -> None:
         self._is_past = not is_replay
-        if not is_replay or number in self._asked_for or number in self._replayed:
+        if (
+            not is_replay
+            or number < self._needed_below
+            or number in self._asked_for
+            or number in self._replayed
+        ):
             return
         if len(self._replayed) >= self.allowed:
             raise ValueError(

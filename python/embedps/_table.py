@@ -498,12 +498,14 @@ def push(
         batches.append((native, keys, as_gradients(values, len(keys), table.dim)))
     client, left_s = connection.in_order(timeout)
     factors = [rate_factors[table.name] for table in gradients] if rate_factors else []
+    if (number := as_batch(batch)) is not None and (trained := [it for it, ids, _ in batches if len(ids)]):
+        connection.replays.admit_by_hand(number, client.is_replay(trained, number), client.stats)
 
     def on_huge() -> None:
         for table, (_, keys, values) in zip(gradients, batches, strict=True):
             warn_of_huge(table, keys, values, stacklevel=5)
 
-    ack, sent = client.push(batches, factors, partial, as_batch(batch), left_s, on_huge)
+    ack, sent = client.push(batches, factors, partial, number, left_s, on_huge)
     if batch is not None:
         connection.batches.note_push([table.name for table in gradients], int(batch))
     handle = Handle(connection, ack, lambda: None)

@@ -22,6 +22,7 @@ from torch import nn
 
 from embedps.torch import Checkpoints, Embedding, load, save
 from jobs import Crash
+from test_recover_from_snapshot import destroy
 from test_torch_resumes import life  # noqa: F401
 
 # ruff: noqa: F811
@@ -56,6 +57,12 @@ def crash_at(moment):
         yield crashed
 
 
+def await_snapshots():
+    """Their threads would have died in a crash too, or have got this far."""
+    for thread in (it for it in threading.enumerate() if it.name == "embedps-snapshot"):
+        thread.join()
+
+
 def moments(life, name, tmp_path, writer):
     """Each has a job of its own."""
     for moment in itertools.count():
@@ -73,9 +80,7 @@ def test_a_crash_in_a_save_leaves_the_old_checkpoint_or_the_new(life, name, tmp_
             job.train(3, 4, keys="a" if writer else None)
             with crash_at(moment) as crashed:
                 job.checkpoints.save(4)
-            # Its thread would have died too, or have got this far.
-            for thread in (it for it in threading.enumerate() if it.name == "embedps-snapshot"):
-                thread.join()
+            await_snapshots()
         with start(keep=1) as job:
             step = job.checkpoints.resume()
             seen.add(saved := job.checkpoints.loaded.step)
@@ -263,3 +268,43 @@ def test_a_cluster_at_the_advised_fill_goes_back(start_cluster, tmp_path, monkey
         Checkpoints.finish_roll_back(path, client)
         table, _, checkpoints = videos(client, path)
         assert checkpoints.resume() == 0 and table.pull([1]).min() == 1
+
+
+def test_a_fork_without_writers_does_not_guess_its_step_after_a_skipped_one(life, tmp_path):
+    with life(None) as job:
+        job.train(job.checkpoints.resume(), 1)
+        job.model(job.tables, torch.arange(3), 1).backward()
+        with pytest.raises(embedps.SnapshotError, match=r"save\(\) first"):
+            job.checkpoints.fork("skipped.", tmp_path / "fork")
+        job.checkpoints.save(2)
+        assert job.checkpoints.fork("skipped.", tmp_path / "fork") == 2
+
+
+def test_an_experiment_keeps_its_rate_wherever_its_first_resume_crashes(life, tmp_path):
+    with life(None) as job:
+        job.train(job.checkpoints.resume(), 1)
+        for moment in itertools.count():
+            options = {"prefix": f"rate{moment}.", "path": tmp_path / str(moment)}
+            job.checkpoints.fork(*options.values())
+            with life(None, **options) as experiment:
+                experiment.tables["a"].set_lr(0.25)
+                with crash_at(moment) as crashed:
+                    experiment.checkpoints.resume()
+                await_snapshots()
+            with life(None, **options) as experiment:
+                experiment.train(experiment.checkpoints.resume(), 2)
+                assert experiment.tables["a"].pull([0]).item() == 1 + 2 * 0.25
+            if not crashed:
+                break
+
+
+def test_the_first_resume_of_a_fork_notices_that_shards_were_lost(start_cluster, life, name, tmp_path):
+    cluster = start_cluster(2, replicas=1)
+    with life(address=cluster.address, path=tmp_path / "job") as job:
+        job.train(job.checkpoints.resume(), 2)
+        job.checkpoints.fork("lost.", tmp_path / "fork")
+    destroy([next(it for it in cluster.nodes if it is not cluster.catalog_leader())])
+    cluster.run("recover", "--yes", "--empty")
+    with life(f"lost.{name}", cluster.address, "lost.", tmp_path / "fork") as experiment:
+        assert experiment.checkpoints.resume() == 2
+        assert experiment.tables["a"].pull(range(40)).min() == 1 + 2

@@ -75,7 +75,7 @@ def test_after_a_restore(cluster, start_cluster, life, tmp_path, into, has_offse
     with cluster.connect() as operator:
         operator.restore(tmp_path / "backup")
     with life(address=cluster.address) as job:
-        assert_resumes_at(job, 1)
+        assert_resumes_at(job, 3 if has_offsets or into == "the same line" else 1)
 
 
 @pytest.mark.parametrize("with_rows", [False, True])

@@ -158,13 +158,13 @@ def test_a_forks_checkpoints_hold_no_table_of_production(life, name, tmp_path):
         job.assert_rows(range(4))
 
 
-def test_a_recovery_before_the_job_began_and_a_split_leave_its_rows(start_cluster, life, tmp_path):
+def test_a_recovery_that_loses_nothing_and_a_split_leave_the_rows(start_cluster, life, tmp_path):
     cluster, ends = start_cluster(2, replicas=1), {0: 30, 1: 30}
     with life(address=cluster.address, path=tmp_path) as job:
         read(job, job.checkpoints.resume(), ends)
     cluster.run("recover", "--force", "all", "--yes")
     with life(address=cluster.address, path=tmp_path) as job:
-        read(job, job.checkpoints.resume(), ends)
+        assert job.checkpoints.resume() == 1
         read(job, 1, ends, keys="a")
     cluster.run("split", "--shards", str(2 * len(cluster.status()["shards"])))
     with life(address=cluster.address, path=tmp_path) as job:

@@ -76,6 +76,19 @@ def test_a_save_works_after_a_replay_of_tables_that_share_no_batch(
             save({"model": model}, tmp_path / str(steps), client).result(PATIENCE_S)
 
 
+@pytest.mark.parametrize("stride", [1, 10])
+def test_a_save_works_after_a_replay_that_begins_with_a_rare_table(
+    cluster: Cluster, name: str, tmp_path: Path, stride: int
+) -> None:
+    for steps, rare in (3, 2), (10, 0):
+        with embedps.connect(cluster.address, PATIENCE_S, writer=name) as client:
+            model = nn.ModuleList(pushing(sums(client, f"{name}-{it}")) for it in range(2))
+            for number in range(steps):
+                with client.batch(number * stride):
+                    model[number == rare](IDS).backward()
+            save({"model": model}, tmp_path / str(steps), client).result(PATIENCE_S)
+
+
 def test_an_empty_push_tells_that_a_table_is_past_its_replay(
     cluster: Cluster, name: str, tmp_path: Path
 ) -> None:

@@ -128,3 +128,20 @@ def test_short_replays_do_not_add_up(cluster, name):
         for position in range(0, 100, 25):
             assert client.resume(job.table) == position
             job.train(max(0, position - 20), position + 25)
+
+
+@pytest.mark.parametrize("pulls", [False, True])
+def test_a_long_replay_by_hand_raises_if_it_reads_the_rows(cluster, name, pulls):
+    def train(is_asked_for):
+        with embedps.connect(cluster.address, writer=name) as client:
+            table = client.table(name, 1)
+            for step in range(ALLOWED + 1):
+                if pulls:
+                    table.pull([7])
+                with client.batch(step, replay=is_asked_for):
+                    table.push([7], np.ones((1, 1), np.float32), batch=step)
+
+    train(False)
+    train(True)
+    with pytest.raises(ValueError, match="seen its labels") if pulls else nullcontext():
+        train(False)

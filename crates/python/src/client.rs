@@ -519,6 +519,19 @@ impl Client {
             .map_err(exception)
     }
 
+    fn raise_position(
+        &self,
+        py: Python,
+        writer: &str,
+        tables: Vec<Bound<Table>>,
+        position: u64,
+        timeout: f64,
+    ) -> PyResult<()> {
+        let tables: Vec<_> = tables.iter().map(|table| table.get().0.clone()).collect();
+        block_on(py, self.client.get()?.raise_position(writer, &tables, position, seconds(timeout)))?
+            .map_err(exception)
+    }
+
     /// By the names of writers and tables. `None` is an unknown position.
     fn writers(&self, py: Python, timeout: f64) -> PyResult<BTreeMap<String, BTreeMap<String, Option<u64>>>> {
         let (client, started) = (self.client.get()?, Instant::now());

@@ -195,7 +195,7 @@ def _refuse_replay(client: Client, names: list[str], timeout: float) -> None:
         return
     tables = [it for it in native.tables(timeout) if it.name in names]
     for table, end in zip(tables, native.furthest_positions(batches.writer, tables, timeout), strict=True):
-        if batches.reached(table.name) < end:
+        if batches.reached(table.name, names) < end:
             raise SnapshotError(
                 f"nothing was saved: table {table.name!r} has this writer's batches up to {end - 1}, so its "
                 "rows are of a later step than the dense layers. Leave out saves until the replay is past "

@@ -16,8 +16,10 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor, distributed
 
-from embedps import _callers
+from embedps import _callers, _native
+from embedps._connection import Connection
 from embedps._table import Table
+from embedps.torch import _division
 from embedps.torch._devices import has_streams, host_buffer, to_device
 from embedps.torch._gradient import Gradient, overflow_of
 from embedps.torch._layout import Tables, lay_out_keys
@@ -33,7 +35,7 @@ optimizers: weakref.WeakSet[Any] = weakref.WeakSet()
 _compared: weakref.WeakSet[Any] = weakref.WeakSet()
 
 # The columns of the first exchange. Each matrix then has a count of rows, and each table a flag.
-_HAS_FAILED, _OVERFLOWS, _BATCH, _ROUTING, _HEADER = range(5)
+_HAS_FAILED, _OVERFLOWS, _BATCH, _ROUTING, _IS_NEW, _HEADER = range(6)
 # In the second, a row's key has so many words: two of its ID, and the position of its table.
 _KEY = 3
 # Ranks whose maps of the shards differ, as during a split, all but surely route one of these differently.
@@ -125,20 +127,35 @@ class _Exchange:
             batch = self._collect(own)
         except Exception as error:
             failure, batch = error, None
-        keys = [it.keys() for it in matrices]
+        keys, tables = [it.keys() for it in matrices], self._tables_by_client()
+        is_new = batch is not None and any(_division.is_new_to_group(*it) for it in tables.items())
         # A numbered push goes to all shards anyway, and its replay must have the same rows after a split.
         for by_shard in (batch is None, False):
             routed = [_owners(it, each, count, by_shard) for it, each in zip(matrices, keys, strict=True)]
             sent = np.column_stack([np.bincount(owners, minlength=count) for owners, _ in routed])
             header = [failure is not None, 0, -1 if batch is None else batch, sum(it for _, it in routed)]
-            told = self._tell(header, sent)
+            told = self._tell([*header, is_new], sent)
             _refuse(told, failure)
             if len(set(told[:, _ROUTING])) == 1:
                 break
+        if batch is not None:
+            for connection, natives in tables.items():
+                if told[:, _IS_NEW].any():
+                    _division.confirm_group(
+                        self._ranks, connection, natives, batch, self._members[0].link.timeout
+                    )
+                _division.of(connection).merged = batch
         received, reached = np.split(told[:, _HEADER:], [len(matrices)], axis=1)
         parts = self._swap(keys, [owners for owners, _ in routed], sent, received)
         flags = np.split(reached.any(0), np.cumsum([len(it.tables) for it in matrices]))
         return [self._sum(*it) for it in zip(matrices, parts, flags, strict=False) if it[2].any()]
+
+    def _tables_by_client(self) -> dict[Connection, list[_native.Table]]:
+        tables: dict[Connection, dict[int, _native.Table]] = {}
+        for matrix in self._matrices.values():
+            own = tables.setdefault(matrix.first.link.connection, {})
+            own.update({origin: it._native for origin, it in matrix.tables.items()})
+        return {connection: list(it.values()) for connection, it in tables.items()}
 
     def _collect(self, own: Callable[["Member"], list[Gradient]]) -> int | None:
         """Returns the step's number, if it has one."""

@@ -42,6 +42,8 @@ pub enum WriterCall {
     Look(Arc<str>),
     /// As `Look`, but gives the greatest position of all shards.
     Furthest(Arc<str>),
+    /// Raises the writer's positions to these, as a restore does, and with the same rights.
+    Raise(WriterState),
 }
 
 /// By writer and table, the least position of all shards: each has every batch below it. One that is not listed is 0.
@@ -151,7 +153,8 @@ impl WriterCalls {
             | WriterCall::TakeAside(name)
             | WriterCall::Forget(name)
             | WriterCall::Look(name)
-            | WriterCall::Furthest(name) => {
+            | WriterCall::Furthest(name)
+            | WriterCall::Raise(WriterState { name, .. }) => {
                 embedps_protocol::check_writer_name(name).map_err(Error::Invalid)?;
                 name.clone()
             }
@@ -160,6 +163,7 @@ impl WriterCalls {
         };
         let look = match (&what, writer) {
             (WriterCall::List, _) => WriterOp::List { after: name.clone() },
+            (WriterCall::Raise(state), _) => WriterOp::Raise { writers: vec![state.clone()] },
             (WriterCall::Resume(tables), Some(writer)) => {
                 let tables = Vec::from_iter(BTreeSet::from_iter(tables.iter().copied()));
                 WriterOp::Reserve { name: name.clone(), holder: writer.holder, tables }
@@ -305,7 +309,7 @@ impl WriterCalls {
             WriterCall::TakeAside(_) => self.keys_aside.extend(call.holder.map(|key| (name, key))),
             WriterCall::Furthest(_) => return self.end(cx, id, Ok(round.pick(BTreeSet::pop_last))),
             WriterCall::Forget(_) => _ = self.next_ids.insert(name, call.next_id),
-            WriterCall::List | WriterCall::Look(_) => {}
+            WriterCall::List | WriterCall::Look(_) | WriterCall::Raise(_) => {}
         }
         self.end(cx, id, Ok(round.pick(BTreeSet::pop_first)));
     }

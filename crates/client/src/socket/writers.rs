@@ -85,6 +85,21 @@ impl Client {
         Ok(tables.iter().map(|table| known(table).unwrap_or(0)).collect())
     }
 
+    /// Says that these tables have that writer's batches below `position`. It lets a writer go on in tables whose
+    /// [unlisted](WriterState::UNLISTED) writers stop it, and leaves the others stopped. It needs the right to restore.
+    pub async fn raise_position(
+        &self,
+        name: &str,
+        tables: &[Table],
+        position: u64,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        let mut positions = Vec::from_iter(tables.iter().map(|table| (table.id, position)));
+        positions.sort_unstable();
+        let state = WriterState { name: name.into(), holder: None, positions };
+        self.ask_shards(WriterCall::Raise(state), timeout).await.map(drop)
+    }
+
     /// Whether a shard had this batch in any of these tables when this client took its name, or last resumed.
     pub fn is_replay(&self, tables: &[TableId], number: u64) -> bool {
         self.driver().lock().core.is_replay(tables, number)

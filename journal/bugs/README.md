@@ -453,6 +453,9 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5500: A scan that had raised then passed for complete](5500-a-failed-scan-passed-for-complete.md)
 - [5501: A pool's task hid a failed push](5501-a-pools-task-hid-a-failed-push.md)
 - [5502: With warnings as errors, a push raised after it was sent](5502-a-push-raised-after-it-was-sent.md)
+- [5505: A busy cluster failed `flush`, `close`, `load`, restores and steps](5505-a-busy-cluster-failed-flushes-and-steps.md)
+- [5506: A push outwaited the timeout that its caller gave](5506-a-push-outwaited-its-timeout.md)
+- [5507: A signal's handler hung on the prefetch that it had interrupted](5507-a-signals-handler-hung-on-a-prefetch.md)
 
 ## Changes to tables
 

@@ -10,12 +10,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from embedps._timeouts import Timeout, WhileServing
 
-class UnchosenTimeout(float):
-    """One that the caller has not given. A pull outlasts it while it waits in an overloaded node's line."""
-
-
-DEFAULT_TIMEOUT_S: float = UnchosenTimeout(30.0)
+DEFAULT_TIMEOUT_S = WhileServing(30.0)
+# For the calls that leave out what is late, whose callers have chosen not to wait for a busy shard.
+AVAILABLE_TIMEOUT_S = 30.0
 
 Ids = NDArray[np.uint64]
 Rows = NDArray[np.float32]
@@ -80,16 +79,19 @@ def as_batch(batch: int | None) -> int | None:
     return batch
 
 
-def as_seconds(timeout: float | None, default: float = DEFAULT_TIMEOUT_S) -> float:
+def as_timeout(timeout: Timeout | None, default: Timeout = DEFAULT_TIMEOUT_S) -> Timeout:
     if timeout is None:
         return default
+    if isinstance(timeout, WhileServing):
+        return timeout
     if not timeout >= 0:
         raise ValueError(f"timeout must be a number of seconds, at least 0, not {timeout}")
-    return timeout if isinstance(timeout, UnchosenTimeout) else float(timeout)
+    return float(timeout)
 
 
-def waits_in_line(timeout: float) -> bool:
-    return isinstance(timeout, UnchosenTimeout)
+def as_seconds(timeout: Timeout | None, default: Timeout = DEFAULT_TIMEOUT_S) -> float:
+    """For a call that waits for no pull and no push, and for one whose timeout bounds only a stall."""
+    return float(as_timeout(timeout, default))
 
 
 def as_addresses(text: str) -> list[str]:

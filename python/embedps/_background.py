@@ -16,8 +16,10 @@ from typing import TypeVar
 from embedps import _native
 from embedps._ending import OwnThread
 from embedps._errors import Error, ShardUnavailable
+from embedps._timeouts import Timeout, countdown
 
 T = TypeVar("T")
+Left = TypeVar("Left", bound=Timeout)
 
 # How long a thread waits for its next job. A process that ends may wait that long for it.
 IDLE_S = 0.5
@@ -68,19 +70,15 @@ def _run(job: Callable[[], T], future: Future[T]) -> None:
         future.set_exception(error)
 
 
-def _ends_within(future: Future[None], timeout: float) -> bool:
-    return bool(wait([future], min(timeout, threading.TIMEOUT_MAX)).done)
-
-
-def still_unsent(timeout: float) -> ShardUnavailable:
-    return ShardUnavailable(f"an earlier push was still waiting to be sent after {timeout} s")
+def still_unsent(timeout: Timeout) -> ShardUnavailable:
+    return ShardUnavailable(f"an earlier push was still waiting to be sent after {float(timeout)} s")
 
 
 class Background:
     """One client's, in one process."""
 
-    def __init__(self, is_at_lag_bound: Callable[[], bool] = lambda: True) -> None:
-        self._is_at_lag_bound = is_at_lag_bound
+    def __init__(self, native: _native.Client) -> None:
+        self._native = native
         # For how long callers have waited for these threads.
         self.pull_wait_s = self.push_wait_s = 0.0
         self._push: Future[None] | None = None
@@ -119,19 +117,25 @@ class Background:
         with self._lock:
             self._is_closed = True
 
-    def wait_for_push(self, timeout: float) -> float | None:
-        """Returns the seconds left, or nothing if they did not suffice."""
+    def wait_for_push(self, timeout: Left) -> Left | None:
+        """Returns what is left of the timeout, or nothing if it has run out."""
         push = self._push
         if push is None or push.done() or getattr(_this_thread, "is_background", False):
             return timeout
-        began = time.monotonic()
-        ended = _ends_within(push, timeout)
-        waited_s = time.monotonic() - began
+        began, left = time.monotonic(), countdown(timeout)
+        ended = self._ends_within(push, timeout)
         with self._lock:
-            self.push_wait_s += waited_s
-        return max(0.0, timeout - waited_s) if ended else None
+            self.push_wait_s += time.monotonic() - began
+        return left() if ended else None
 
-    def pull(self, job: Callable[[], T], timeout: float = math.inf) -> Future[T]:
+    def _ends_within(self, push: Future[None], timeout: Timeout) -> bool:
+        """That push waits for the client's earlier ones, so their shards' progress is its own."""
+        waiting = self._native.begin_wait(timeout)
+        while not push.done() and (pause_s := waiting.pause()) is not None:
+            wait([push], pause_s)
+        return push.done()
+
+    def pull(self, job: Callable[[], T], timeout: Timeout = math.inf) -> Future[T]:
         """Starts it beside the push so far, unless its rows could then lack over `max_unacknowledged` pushes.
 
         Waiting for a large push would put the two in series, and the rows would mostly lack it anyway.
@@ -139,7 +143,11 @@ class Background:
         earlier, is_queued = self._push, self._is_queued
 
         def in_order() -> T:
-            if earlier and (is_queued or self._is_at_lag_bound()) and not _ends_within(earlier, timeout):
+            if (
+                earlier
+                and (is_queued or self._native.is_at_lag_bound())
+                and not self._ends_within(earlier, timeout)
+            ):
                 raise still_unsent(timeout)
             return job()
 

@@ -5,7 +5,6 @@ its parent. A client that nobody closes is flushed when it is collected or its p
 """
 
 import math
-import time
 import weakref
 from collections.abc import Callable, MutableMapping
 from contextlib import suppress
@@ -15,11 +14,12 @@ from threading import Thread, current_thread
 from typing import Any
 
 from embedps import _callers, _ending, _executors, _exit_code, _native
-from embedps._arguments import DEFAULT_TIMEOUT_S, waits_in_line
+from embedps._arguments import DEFAULT_TIMEOUT_S
 from embedps._background import Background, still_unsent
 from embedps._batches import Batches
 from embedps._errors import Error, PushError, ShardUnavailable
 from embedps._replays import Replays
+from embedps._timeouts import T, Timeout, at_least, countdown
 
 # A forked child's first call may take so long to connect, or one that must not wait could never succeed.
 _MIN_RECONNECT_S = 1.0
@@ -55,16 +55,16 @@ class _Own:
                         self.native.dismiss(late.call)
                 raise late.error
 
-    def close(self, timeout: float) -> None:
+    def close(self, timeout: Timeout) -> None:
         self.background.refuse_pushes()
-        left_s = self.background.wait_for_push(timeout)
+        left = self.background.wait_for_push(timeout)
         try:
             self.raise_late(is_flush=True)
         except Exception:
-            self.native.close(left_s or 0.0)
+            self.native.close(left or 0.0)
             raise
         try:
-            self.native.close(left_s or 0.0)
+            self.native.close(left or 0.0)
         except Error:
             # The client's own report says more, so a push that it never got is only mentioned.
             try:
@@ -77,12 +77,12 @@ class _Own:
     def _report_last_push(self) -> None:
         """One that was still on its way to the client fails once that is closed."""
         # The wait has a limit, since a signal's handler may have interrupted the holder of a lock it needs.
-        if self.background.wait_for_push(DEFAULT_TIMEOUT_S) is None:
+        if self.background.wait_for_push(float(DEFAULT_TIMEOUT_S)) is None:
             raise still_unsent(DEFAULT_TIMEOUT_S)
         self.late.pop(current_thread(), None)
         self.native.flush(0.0)
 
-    def close_unattended(self, timeout: float, is_expected: bool = False) -> None:
+    def close_unattended(self, timeout: Timeout, is_expected: bool = False) -> None:
         """For when nothing can be raised. What the program has seen already is its own business."""
         try:
             self.native.dismiss_seen()
@@ -96,12 +96,12 @@ class _Own:
 
 
 class Connection:
-    def __init__(self, addresses: list[str], timeout: float, max_unacknowledged: int) -> None:
+    def __init__(self, addresses: list[str], timeout: Timeout, max_unacknowledged: int) -> None:
         self._timeout = timeout
         self._closed = False
         self.batches = Batches()
         self.replays = Replays(max_unacknowledged)
-        self._latest = _native.Client(addresses, timeout, max_unacknowledged, waits_in_line(timeout))
+        self._latest = _native.Client(addresses, timeout, max_unacknowledged)
         self.cluster = self._latest.cluster
         self._by_process: dict[tuple[int, int], _Own] = {}
         # The `Table` objects that are in use, for a restore to renew.
@@ -118,28 +118,35 @@ class Connection:
     def background(self) -> Background:
         return self._own().background
 
-    def within(self, timeout: float) -> tuple[_native.Client, float]:
-        """Also returns the seconds left, since a forked child may have to connect first."""
-        own, left_s = self._own_within(timeout)
-        return own.native, left_s
+    def within(self, timeout: T) -> tuple[_native.Client, T]:
+        """Also returns the time left, since a forked child may have to connect first."""
+        own, left = self._own_within(timeout)
+        return own.native, left
 
-    def in_order(self, timeout: float, is_flush: bool = False) -> tuple[_native.Client, float]:
-        """For a call that must not overtake a push in the background. Also returns the seconds left."""
-        own, connected_s = self._own_within(timeout)
-        left_s = own.background.wait_for_push(connected_s)
-        if left_s is None:
+    def in_order(self, timeout: T, is_flush: bool = False) -> tuple[_native.Client, T]:
+        """For a call that must not overtake a push in the background. Also returns the time left."""
+        own, connected = self._own_within(timeout)
+        left = own.background.wait_for_push(connected)
+        if left is None:
             # If it is shards that hold the push up, this names them.
             own.native.settle(0.0)
             raise still_unsent(timeout)
         own.raise_late(is_flush)
-        return own.native, left_s
+        return own.native, left
 
-    def push_in_background(self, send: Callable[[], Late | None], timeout: float | None) -> None:
+    def settle(self, timeout: T) -> tuple[_native.Client, T]:
+        """As `in_order`, and waits for the pushes so far. It leaves their failures to be reported later."""
+        left = countdown(timeout)
+        native, _ = self.in_order(timeout)
+        native.settle(left())
+        return native, left()
+
+    def push_in_background(self, send: Callable[[], Late | None], timeout: Timeout | None) -> None:
         """If this raises, the push is not accepted. Otherwise it stays its caller's.
 
         Without a timeout, it is queued behind the last push, and the caller does not wait for that one.
         """
-        (own, left_s), makers = self._own_within(timeout or 0.0), _callers.threads()
+        (own, left), makers = self._own_within(timeout or 0.0), _callers.threads()
 
         def job() -> None:
             # An earlier push's error is for the caller, and must not stop this one.
@@ -150,7 +157,7 @@ class Connection:
             own.late.update(earlier)
 
         own.native.check_pushes(False)
-        own.background.push(job, lambda: timeout is None or self.in_order(left_s))
+        own.background.push(job, lambda: timeout is None or self.in_order(left))
 
     def raise_late(self) -> None:
         """Raises, once, for a push of this thread that has failed since it was accepted."""
@@ -159,12 +166,12 @@ class Connection:
             own.native.check_pushes(False)
 
     @_exit_code.even_in_exit_handlers()
-    def flush(self, timeout: float) -> None:
-        native, left_s = self.in_order(timeout, is_flush=True)
-        native.flush(left_s)
+    def flush(self, timeout: Timeout) -> None:
+        native, left = self.in_order(timeout, is_flush=True)
+        native.flush(left)
 
     @_exit_code.even_in_exit_handlers()
-    def close(self, timeout: float) -> None:
+    def close(self, timeout: Timeout) -> None:
         self._closed = True
         own = self._by_process.get(_native.this_process())
         if own is None:
@@ -175,7 +182,7 @@ class Connection:
             own.close_unattended(0.0)
             raise
 
-    def close_after(self, exception: BaseException, timeout: float) -> None:
+    def close_after(self, exception: BaseException, timeout: Timeout) -> None:
         """The caller must see that exception and no other. A `PushError` has told it that pushes fail."""
         self._closed = True
         if own := self._by_process.get(_native.this_process()):
@@ -184,20 +191,21 @@ class Connection:
     def _own(self) -> _Own:
         return self._own_within(math.inf)[0]
 
-    def _own_within(self, timeout: float) -> tuple[_Own, float]:
+    def _own_within(self, timeout: T) -> tuple[_Own, T]:
         own = self._by_process.get(_native.this_process())
         if own is not None:
             return own, timeout
         if self._closed:
             raise Error("the client is closed")
-        deadline = time.monotonic() + timeout
-        own = self._adopt(self._latest.reconnect(min(self._timeout, max(timeout, _MIN_RECONNECT_S))))
+        left = countdown(timeout)
+        connecting = min(self._timeout, at_least(timeout, _MIN_RECONNECT_S), key=float)
+        own = self._adopt(self._latest.reconnect(connecting))
         # Only this one follows the cluster's nodes from here on, for this process's own children.
         self._latest = own.native
-        return own, max(0.0, deadline - time.monotonic())
+        return own, left()
 
     def _adopt(self, native: _native.Client) -> _Own:
-        own = _Own(native, Background(native.is_at_lag_bound))
+        own = _Own(native, Background(native))
         _ending.close_with(self, partial(own.close_unattended, DEFAULT_TIMEOUT_S))
         _exit_code.cover_os_exit()
         _connections.add(weakref.ref(self, _connections.discard))
@@ -224,6 +232,6 @@ def _flush_all_unattended() -> None:
 def settle_all() -> None:
     """Waits for the pushes of this process's clients. Those that fail are reported as usual."""
     for connection in _open_here():
-        left_s = connection.background.wait_for_push(DEFAULT_TIMEOUT_S)
+        left = connection.background.wait_for_push(DEFAULT_TIMEOUT_S)
         with suppress(ShardUnavailable):
-            connection.native.settle(left_s or 0.0)
+            connection.native.settle(left or 0.0)

@@ -22,7 +22,7 @@ def confirm(wait: Callable[[], object]) -> None:
     if _is_daemonic():
         try:
             wait()
-        except (Error, PushesLost, TimeoutError) as error:
+        except (Error, PushesLost) as error:
             raise PushUnconfirmed(
                 f"a push of this daemonic process was sent, but is not known to be saved: {error}"
             ) from error

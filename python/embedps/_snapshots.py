@@ -16,6 +16,7 @@ from embedps._connection import Connection
 from embedps._errors import Error, TableNotFound
 from embedps._handles import Handle
 from embedps._table import Table, follow_renames, renew
+from embedps._timeouts import WhileServing
 
 # As for the commands: time enough for a shard to be rebuilt.
 PATIENCE_S = 120.0
@@ -60,7 +61,7 @@ def cut(
     meant: Iterable[tuple[str, int]] = (),
 ) -> str:
     contents, origins = _contents(connection, metadata, tables, dense, timeout)
-    connection.flush(timeout)
+    connection.flush(WhileServing(timeout))
     with _interruptible(connection.native.cut(contents, sorted(origins.union(meant)), timeout)) as transfer:
         return transfer.ticket()
 
@@ -73,7 +74,7 @@ def snapshot(
     timeout: float,
 ) -> Handle[None]:
     contents, origins = _contents(connection, metadata, tables, None, timeout)
-    connection.flush(timeout)
+    connection.flush(WhileServing(timeout))
     return write_part(connection, path, (contents, sorted(origins)), (0, 1), timeout)
 
 
@@ -176,9 +177,8 @@ def restore(
     origins = origins_of(connection, given).union(it for it in meant if names is None or it[0] in names)
     if prefix:
         objects, origins = {}, set()
-    native, left_s = connection.in_order(timeout)
     # Pushes that are still under way would be refused.
-    native.settle(left_s)
+    native, _ = connection.settle(WhileServing(timeout))
     arguments = location, f"{index}/{count}", (names, objects, sorted(origins)), options, timeout
     with _interruptible(native.restore(*arguments)) as transfer:
         metadata, placed, warnings, chosen = transfer.restored()
@@ -194,7 +194,7 @@ def restore(
 def clone(connection: Connection, source: Table, name: str, given: dict[str, Any], timeout: float) -> Table:
     """`given` are the parts of its definition that are not the source's."""
     definition = source._definition().with_parts(given)
-    connection.flush(timeout)
+    connection.flush(WhileServing(timeout))
     arguments = source._native, name, definition, list(given), timeout
     with _interruptible(connection.native.clone_table(*arguments)) as transfer:
         _, (table,), warnings, _ = transfer.restored()

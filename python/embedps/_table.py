@@ -1,10 +1,9 @@
 """A table: pull its rows, and push their gradients."""
 
 import math
-import time
 import warnings
 import weakref
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any
 
@@ -14,6 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 from embedps import _daemons, _native
 from embedps._alterations import plan_alteration
 from embedps._arguments import (
+    AVAILABLE_TIMEOUT_S,
     DEFAULT_TIMEOUT_S,
     Ids,
     Mask,
@@ -22,7 +22,7 @@ from embedps._arguments import (
     as_gradients,
     as_ids,
     as_seconds,
-    waits_in_line,
+    as_timeout,
 )
 from embedps._changes import Changes
 from embedps._connection import Connection
@@ -40,6 +40,7 @@ from embedps._definitions import (
 from embedps._errors import HugeGradient, TableNotFound
 from embedps._handles import Handle
 from embedps._scans import arrow_batches
+from embedps._timeouts import Timeout, WhileServing, countdown
 
 if TYPE_CHECKING:
     import pyarrow
@@ -127,16 +128,17 @@ class Table:
     def __repr__(self) -> str:
         return f"Table({self.name!r}, dim={self.dim}, optimizer={self.optimizer}, init={self.init})"
 
-    def pull(self, ids: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S) -> Rows:
+    def pull(self, ids: ArrayLike, timeout: Timeout = DEFAULT_TIMEOUT_S) -> Rows:
         """Returns float32 `[len(ids), dim]`, in the order asked.
 
         The rows hold every acknowledged push of this client, and all others' acknowledged more than 200 ms
         before the call. A row that was never pushed has its initial value.
 
         Raises:
-            ShardUnavailable: Some shards did not answer within `timeout` seconds.
+            ShardUnavailable: Some shards did not answer within `timeout` seconds. By default it waits for
+                as long as they make progress, and for 30 s after that.
         """
-        return Pull(self._connection, {self: ids}, as_seconds(timeout)).rows()[self]
+        return Pull(self._connection, {self: ids}, as_timeout(timeout)).rows()[self]
 
     def prefetch(self, ids: ArrayLike, timeout: float | None = None) -> Handle[Rows]:
         """Starts a `pull` in the background. The rows are as fresh as of this call, not of `result`.
@@ -146,7 +148,7 @@ class Table:
         pull = Pull(self._connection, {self: ids}, as_seconds(timeout, math.inf), is_awaited=False)
         return Handle(self._connection, pull.native, lambda: pull.rows()[self])
 
-    def pull_available(self, ids: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S) -> tuple[Rows, Mask]:
+    def pull_available(self, ids: ArrayLike, timeout: float = AVAILABLE_TIMEOUT_S) -> tuple[Rows, Mask]:
         """As `pull`, but returns `(rows, ok)`. Where `ok`, bool `[len(ids)]`, is false, the row is NaN.
 
         A shard is left out once it has been failing for two seconds (half a second if most of its nodes
@@ -156,7 +158,7 @@ class Table:
         pull = Pull(self._connection, {self: ids}, as_seconds(timeout), partial=True)
         return pull.rows()[self], pull.native.available(0)
 
-    def lookup(self, ids: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S) -> tuple[Rows, Mask]:
+    def lookup(self, ids: ArrayLike, timeout: Timeout = DEFAULT_TIMEOUT_S) -> tuple[Rows, Mask]:
         """As `pull`, for serving. Returns `(rows, found)`, with zeros and `False` for an ID without a row.
 
         That is an ID that was never pushed, awaits admission, or whose row is deleted, expired or evicted.
@@ -168,9 +170,11 @@ class Table:
             >>> rows.tolist(), found.tolist()
             ([[1.0, 1.0], [0.0, 0.0]], [True, False])
         """
-        return Pull(self._connection, {self: ids}, as_seconds(timeout), lookup=True).found()[self]
+        return Pull(self._connection, {self: ids}, as_timeout(timeout), lookup=True).found()[self]
 
-    def lookup_available(self, ids: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S) -> tuple[Rows, Mask, Mask]:
+    def lookup_available(
+        self, ids: ArrayLike, timeout: float = AVAILABLE_TIMEOUT_S
+    ) -> tuple[Rows, Mask, Mask]:
         """As `lookup`, but returns `(rows, found, ok)`, and leaves out shards as `pull_available` does.
 
         Where `ok` is false, nobody knows whether the ID has a row: `found` is false, and the row is NaN.
@@ -182,7 +186,7 @@ class Table:
         self,
         ids: ArrayLike,
         gradients: ArrayLike,
-        timeout: float = DEFAULT_TIMEOUT_S,
+        timeout: Timeout = DEFAULT_TIMEOUT_S,
         *,
         batch: int | None = None,
     ) -> Handle[None]:
@@ -202,13 +206,13 @@ class Table:
             PushError: An earlier push of this thread has failed.
             Fenced: The client no longer holds its writer's name.
             TableNotFound: The table has been dropped, or another table has taken its name, as in a swap.
-            ShardUnavailable: Some shards were still that far behind after `timeout` seconds. Among
-                hundreds of workers, it waits longer for its turn at a shard that is only overloaded.
+            ShardUnavailable: Some shards were still that far behind after `timeout` seconds. By
+                default it waits for as long as they make progress, and for 30 s after that.
         """
-        return push(self._connection, {self: (ids, gradients)}, as_seconds(timeout), batch=batch)[0]
+        return push(self._connection, {self: (ids, gradients)}, as_timeout(timeout), batch=batch)[0]
 
     def push_available(
-        self, ids: ArrayLike, gradients: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S
+        self, ids: ArrayLike, gradients: ArrayLike, timeout: float = AVAILABLE_TIMEOUT_S
     ) -> tuple[Handle[None], Mask]:
         """As `push`, but returns `(ack, ok)`. Where `ok`, bool `[len(ids)]`, is false, nothing was sent.
 
@@ -220,15 +224,15 @@ class Table:
         ack, sent = push(self._connection, {self: (ids, gradients)}, as_seconds(timeout), partial=True)
         return ack, np.ones(len(ids), dtype=np.bool_) if sent is None else sent
 
-    def set_lr(self, lr: float, timeout: float = DEFAULT_TIMEOUT_S) -> None:
+    def set_lr(self, lr: float, timeout: Timeout = DEFAULT_TIMEOUT_S) -> None:
         """Changes the learning rate for all workers. It is meant for every few seconds, not for every step.
 
         It first waits for this client's pushes so far, so they get the old rate and its later ones the new.
         Other workers' pushes get the new rate once their shard has heard of it, usually within a second.
         A scheduler of PyTorch leaves this rate alone: its factor comes on top.
         """
-        native, left_s = self._connection.in_order(as_seconds(timeout))
-        self._native = native.set_lr(self._native, lr, left_s)
+        native, left = self._connection.in_order(as_timeout(timeout))
+        self._native = native.set_lr(self._native, lr, left)
 
     def alter(
         self,
@@ -237,7 +241,7 @@ class Table:
         lifetime: Lifetime | None = None,
         wire: Wire | None = None,
         evict_at_random: bool = False,
-        timeout: float = DEFAULT_TIMEOUT_S,
+        timeout: Timeout = DEFAULT_TIMEOUT_S,
         **settings: Any,
     ) -> None:
         """Changes the settings that you name and no others, for all workers and while they train.
@@ -265,22 +269,21 @@ class Table:
             >>> client.table("users", dim=4, wire="float32").wire
             'bfloat16'
         """
-        deadline = time.monotonic() + as_seconds(timeout)
-        native, left_s = self._connection.in_order(as_seconds(timeout))
-        native.tables(left_s)
+        left = countdown(as_timeout(timeout))
+        native, _ = self._connection.in_order(left())
+        native.tables(float(left()))
         now = Table(self._connection, self._known())
         present = replace(now._definition(), optimizer=replace(now.optimizer, lr=now.lr))
         parts = {"optimizer": optimizer, "lifetime": lifetime, "wire": wire}
         model, names = plan_alteration(self._definition(), present, parts, settings)
-        left_s = max(0.0, deadline - time.monotonic())
-        self._native = native.alter_table(self._native, model, names, evict_at_random, left_s)
+        self._native = native.alter_table(self._native, model, names, evict_at_random, left())
 
     def assign(
         self,
         ids: ArrayLike,
         rows: ArrayLike,
         state: ArrayLike | None = None,
-        timeout: float = DEFAULT_TIMEOUT_S,
+        timeout: Timeout = DEFAULT_TIMEOUT_S,
         *,
         batch: int | None = None,
     ) -> Handle[None]:
@@ -300,7 +303,7 @@ class Table:
         return self._edit(ids, rows, batch, timeout)
 
     def delete(
-        self, ids: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S, *, batch: int | None = None
+        self, ids: ArrayLike, timeout: Timeout = DEFAULT_TIMEOUT_S, *, batch: int | None = None
     ) -> Handle[None]:
         """Makes the IDs as if they had never been pushed, and frees their memory.
 
@@ -309,20 +312,20 @@ class Table:
         """
         return self._edit(as_ids(ids), None, batch, timeout)
 
-    def _edit(self, ids: Ids, rows: Rows | None, batch: int | None, timeout: float) -> Handle[None]:
-        native, left_s = self._connection.in_order(as_seconds(timeout))
-        ack = native.edit(self._native, ids, rows, as_batch(batch), left_s)
-        handle = Handle(self._connection, ack, lambda: None)
-        _daemons.confirm(lambda: handle.result(timeout))
-        return handle
+    def _edit(self, ids: Ids, rows: Rows | None, batch: int | None, timeout: Timeout) -> Handle[None]:
+        left = countdown(as_timeout(timeout))
+        native, _ = self._connection.in_order(left())
+        return _handle_of(
+            self._connection, native.edit(self._native, ids, rows, as_batch(batch), left()), left
+        )
 
-    def load(self, weight: Any, ids: ArrayLike | None = None, timeout: float = DEFAULT_TIMEOUT_S) -> None:
+    def load(self, weight: Any, ids: ArrayLike | None = None, timeout: Timeout = DEFAULT_TIMEOUT_S) -> None:
         """Assigns a matrix of any size, such as an `nn.Embedding`'s `weight`, and flushes.
 
         Args:
             weight: An array or a tensor of floats, `[n, dim]`.
             ids: The ID of each row. The default is 0 to n - 1.
-            timeout: For each wait on the way, not for the whole.
+            timeout: How long a shard may make no progress, not how long the whole may take.
 
         Raises:
             ValueError: The table's `max_rows` could evict some of these rows. Nothing has been changed.
@@ -339,14 +342,15 @@ class Table:
 
         if not all(np.isfinite(rows_at(at)).all() for at in range(0, len(ids), step)):
             raise ValueError("nothing was loaded, since a value is NaN or infinite")
-        native, left_s = self._connection.in_order(as_seconds(timeout))
-        native.check_load(self._native, ids, left_s)
+        timeout = WhileServing(as_seconds(timeout))
+        native, _ = self._connection.in_order(timeout)
+        native.check_load(self._native, ids, timeout.stall_s)
         for at in range(0, len(ids), step):
             self.assign(ids[at : at + step], rows_at(at), timeout=timeout)
-        self._connection.flush(as_seconds(timeout))
+        self._connection.flush(timeout)
 
     def changes(
-        self, cursor: bytes | None = None, *, wire: Wire = "float32", timeout: float = DEFAULT_TIMEOUT_S
+        self, cursor: bytes | None = None, *, wire: Wire = "float32", timeout: Timeout = DEFAULT_TIMEOUT_S
     ) -> Changes:
         """Returns the rows that have changed or gone since `cursor`, for a store of your own.
 
@@ -370,7 +374,7 @@ class Table:
             self._connection.changes.add(weakref.ref(changes, self._connection.changes.discard))
         return changes
 
-    def scan(self, timeout: float = DEFAULT_TIMEOUT_S) -> "pyarrow.RecordBatchReader":
+    def scan(self, timeout: Timeout = DEFAULT_TIMEOUT_S) -> "pyarrow.RecordBatchReader":
         """Flushes, and returns every row once, in Arrow record batches of a few megabytes and in no order.
 
         Their columns are `id`, uint64, and `vector`, a list of `dim` float32. They hold every push that was
@@ -384,12 +388,12 @@ class Table:
         """
 
         def begin() -> _native.Scan:
-            self._connection.flush(as_seconds(timeout))
+            self._connection.flush(as_timeout(timeout))
             return self._connection.native.scan(self._native, as_seconds(timeout))
 
         return arrow_batches(self.dim, begin)
 
-    def stats(self, timeout: float = DEFAULT_TIMEOUT_S) -> dict[str, int]:
+    def stats(self, timeout: Timeout = DEFAULT_TIMEOUT_S) -> dict[str, int]:
         """Returns the table's size and totals, with every push that was acknowledged before the call.
 
         `rows` take `bytes` of memory in one replica of all shards, and `reserved_bytes` more are set aside
@@ -459,15 +463,15 @@ class Pull:
         self,
         connection: Connection,
         ids: Mapping[Table, ArrayLike],
-        timeout: float,
+        timeout: Timeout,
         partial: bool = False,
         lookup: bool = False,
         is_awaited: bool = True,
     ) -> None:
         batches = [(_native_table(connection, table), as_ids(keys)) for table, keys in ids.items()]
         self._tables = list(ids)
-        native, left_s = connection.within(timeout)
-        self.native = native.pull(batches, partial, left_s, lookup, is_awaited, waits_in_line(timeout))
+        native, left = connection.within(timeout)
+        self.native = native.pull(batches, partial, left, lookup, is_awaited)
 
     def rows(self) -> dict[Table, Rows]:
         arrays = zip(self._tables, self.native.rows(), strict=True)
@@ -486,7 +490,7 @@ class Pull:
 def push(
     connection: Connection,
     gradients: Mapping[Table, tuple[ArrayLike, ArrayLike]],
-    timeout: float,
+    timeout: Timeout,
     partial: bool = False,
     batch: int | None = None,
     rate_factors: Mapping[str, float] | None = None,
@@ -496,7 +500,8 @@ def push(
     for table, (ids, values) in gradients.items():
         native, keys = _native_table(connection, table), as_ids(ids)
         batches.append((native, keys, as_gradients(values, len(keys), table.dim)))
-    client, left_s = connection.in_order(timeout)
+    left = countdown(timeout)
+    client, _ = connection.in_order(timeout)
     factors = [rate_factors[table.name] for table in gradients] if rate_factors else []
     if (number := as_batch(batch)) is not None and (trained := [it for it, ids, _ in batches if len(ids)]):
         connection.replays.admit_by_hand(number, client.is_replay(trained, number), client.stats)
@@ -505,12 +510,19 @@ def push(
         for table, (_, keys, values) in zip(gradients, batches, strict=True):
             warn_of_huge(table, keys, values, stacklevel=5)
 
-    ack, sent = client.push(batches, factors, partial, number, left_s, on_huge)
+    ack, sent = client.push(batches, factors, partial, number, left(), on_huge)
     if batch is not None:
         connection.batches.note_push([table.name for table in gradients], int(batch))
-    handle = Handle(connection, ack, lambda: None)
-    _daemons.confirm(lambda: handle.result(timeout))
-    return handle, sent
+    return _handle_of(connection, ack, left), sent
+
+
+def _handle_of(connection: Connection, ack: _native.Ack, left: Callable[[], Timeout]) -> Handle[None]:
+    def wait() -> None:
+        connection.native.await_push(ack, left())
+        ack.check()
+
+    _daemons.confirm(wait)
+    return Handle(connection, ack, lambda: None)
 
 
 def warn_of_huge(table: Table, ids: Ids, gradients: Rows, stacklevel: int = 1) -> None:

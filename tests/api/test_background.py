@@ -11,8 +11,8 @@ from embedps import _background
 from embedps._background import Background
 
 
-def test_steps_share_threads_that_then_end() -> None:
-    background, threads = Background(), set()
+def test_steps_share_threads_that_then_end(client: embedps.Client) -> None:
+    background, threads = Background(client._connection.native), set()
 
     def is_on_a_used_thread() -> bool:
         thread = background.pull(threading.current_thread).result(PATIENCE_S)
@@ -25,10 +25,12 @@ def test_steps_share_threads_that_then_end() -> None:
 
 
 @pytest.mark.parametrize("idle_s", [0.0, 0.0001, 0.5])
-def test_jobs_run_side_by_side(monkeypatch: pytest.MonkeyPatch, idle_s: float) -> None:
+def test_jobs_run_side_by_side(
+    client: embedps.Client, monkeypatch: pytest.MonkeyPatch, idle_s: float
+) -> None:
     """Also when threads give up waiting just as jobs come."""
     monkeypatch.setattr(_background, "IDLE_S", idle_s)
-    background = Background()
+    background = Background(client._connection.native)
     for nth in range(100):
         together = threading.Barrier(1 + nth % 4, timeout=PATIENCE_S)
         for job in [background.pull(together.wait) for _ in range(together.parties)]:

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import os
+import signal
 import threading
 import time
 from collections.abc import Callable
@@ -81,3 +82,24 @@ def test_writers_keeps_its_timeout(start_cluster: StartCluster) -> None:
 def test_a_timeout_may_be_endless(client: embedps.Client, name: str, timeout: float) -> None:
     table = client.table(name, dim=1, timeout=timeout)
     assert table.stats(timeout)["rows"] == len(table.changes(timeout=timeout).ids) == 0
+
+
+def test_a_signals_handler_can_wait_for_the_prefetch_that_it_has_interrupted(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(1, replicas=1)
+    with cluster.connect() as client:
+        table, answers = client.table("t", 1), []
+
+        def finish_step(*_: object) -> None:
+            cluster.nodes[0].resume()
+            answers.append(handle.result(PATIENCE_S / 3))
+
+        usual = signal.signal(signal.SIGUSR1, finish_step)
+        # The wait and the client's own task used to race for the pull.
+        for _ in range(10):
+            cluster.nodes[0].pause()
+            threading.Timer(0.1, os.kill, (os.getpid(), signal.SIGUSR1)).start()
+            (handle := table.prefetch([7])).result(PATIENCE_S)
+        signal.signal(signal.SIGUSR1, usual)
+    assert len(answers) == 10

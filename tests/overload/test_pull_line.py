@@ -12,7 +12,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Node, StartCluster, eventually
-from embedps._arguments import UnchosenTimeout
+from embedps._timeouts import WhileServing
 from intruder import AS_TRAINER, token
 from raw import QUEUED, Raw, frame, pull, section, var
 from test_hostile_tokens import one_node
@@ -112,4 +112,4 @@ def test_a_pull_in_line_ends_at_the_callers_timeout_and_outlasts_a_default_one(c
     crowd.pull_at_once()
     with pytest.raises(embedps.ShardUnavailable):
         crowd.table.pull(np.arange(IDS), timeout=0.2)
-    assert crowd.table.pull(np.arange(IDS), UnchosenTimeout(2)).shape == (IDS, DIM)
+    assert crowd.table.pull(np.arange(IDS), WhileServing(2)).shape == (IDS, DIM)

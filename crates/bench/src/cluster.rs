@@ -142,7 +142,7 @@ impl Cluster {
     }
 
     pub(crate) fn config(&self, limits: &Limits) -> Config {
-        Config { limits: limits.clone(), waits_in_line: true, ..Config::new(self.addresses.clone()) }
+        Config { limits: limits.clone(), ..Config::new(self.addresses.clone()) }
     }
 
     pub(crate) fn connect_with(
@@ -151,7 +151,10 @@ impl Cluster {
         limits: &Limits,
         timeout: Duration,
     ) -> Result<Vec<Client>> {
-        let connect = |_| self.runtime.spawn(Client::connect(self.config(limits), timeout));
+        let connect = |_| {
+            self.runtime
+                .spawn(Client::connect(self.config(limits), embedps_client::Patience::WhileServing(timeout)))
+        };
         let connecting: Vec<_> = (0..count).map(connect).collect();
         connecting.into_iter().map(|client| Ok(self.runtime.block_on(client)??)).collect()
     }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use embedps_checker::{Outcome, Pull, Push, oracle as columns};
-use embedps_client::{Ack, Client, Config, Error, Gradients, Keys, Prefetch, Rows, Skip};
+use embedps_client::{Ack, Client, Config, Error, Gradients, Keys, Patience, Prefetch, Rows, Skip};
 use embedps_protocol::Routing;
 use embedps_table::{Table, mix};
 use rand::SeedableRng;
@@ -25,7 +25,7 @@ use crate::record::{Step, Trace};
 /// A step that has not begun this long after the window closed is skipped.
 const OVERTIME: Duration = Duration::from_secs(2);
 /// The Python client's default.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const CONNECT_TIMEOUT: Patience = Patience::WhileServing(Duration::from_secs(30));
 
 /// What all workers of a run share.
 pub(crate) struct Shared<'a> {
@@ -105,7 +105,7 @@ impl<'a> Worker<'a> {
             shared,
             number,
             oracle_rows: OracleRows::new(shared.job, number, &shared.routing),
-            client: client.waiting_in_line(true),
+            client,
             random: Random::seed_from_u64(mix(shared.job.seed) ^ u64::from(number)),
             unanswered: VecDeque::new(),
             trace: Trace::default(),
@@ -199,7 +199,8 @@ impl<'a> Worker<'a> {
         let load = tables.iter().zip(&batch.ids).map(|(table, ids)| Keys { table, ids });
         let keys = Vec::from_iter(load.chain([Keys { table: oracle_table, ids: &batch.oracle_ids }]));
         let skip = if job.soak { Skip::Unavailable } else { Skip::Nothing };
-        (clock.now(), self.client.prefetch(&keys, skip, job.call_timeout()).map(Watched::new))
+        let patience = if skip == Skip::Nothing { Patience::WhileServing } else { Patience::Within };
+        (clock.now(), self.client.prefetch(&keys, skip, patience(job.call_timeout())).map(Watched::new))
     }
 
     /// Returns the number of distinct IDs in the load, if all rows arrived.
@@ -254,7 +255,9 @@ impl<'a> Worker<'a> {
             embedps_client::PushPlan::new(&self.client.map(), &gradients)
                 .and_then(|plan| runtime.block_on(self.client.push_available(plan, job.call_timeout())))
         } else {
-            runtime.block_on(self.client.push_many(&gradients, job.call_timeout())).map(|ack| (ack, vec![]))
+            runtime
+                .block_on(self.client.push_many(&gradients, Patience::WhileServing(job.call_timeout())))
+                .map(|ack| (ack, vec![]))
         };
         match pushed {
             Ok((ack, left_out)) => {

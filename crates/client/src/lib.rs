@@ -9,6 +9,7 @@
 mod core;
 mod error;
 mod limits;
+mod patience;
 mod plan;
 mod report;
 #[allow(clippy::disallowed_methods)]
@@ -21,6 +22,7 @@ pub use self::core::{
 pub use embedps_net::Sources;
 pub use error::{Error, Outage, abridge};
 pub use limits::Limits;
+pub use patience::{Patience, Wait};
 pub use plan::{Edit, GradientMatrix, Gradients, Keys, Layout, Lent, PullPlan, Pulled, PushPlan, Rows};
 pub use report::{Outcome, PushReport};
 pub use socket::{Ack, Caller, Client, Config, Home, Losses, Prefetch, RowMatrix, Subject, catch_panic};

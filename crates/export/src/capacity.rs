@@ -121,7 +121,7 @@ impl Demand {
 pub async fn check_load(job: &Job<'_>, table: &Table, ids: &[u64]) -> Result<()> {
     let Some(mut demand) = Demand::new(&job.client.map(), &table.spec) else { return Ok(()) };
     demand.add(ids)?;
-    job.client.settle(job.patience).await?;
+    job.client.settle(job.while_serving()).await?;
     demand.check(job, Some(table), Keep::Own).await.map(drop)
 }
 

@@ -160,12 +160,14 @@ impl Cloning<'_> {
     }
 
     async fn assign(&self, run: &PageRun, page: &Page<'_>, clone: &Table, is_spared: bool) -> Result<()> {
-        let Job { client, patience, .. } = self.job;
+        let client = self.job.client;
         let plan = if is_spared { PushPlan::import_sparing } else { PushPlan::import };
         let save = async |ids: &[u64], edit: Edit<'_>| {
             await_saved(
                 self.job,
-                client.push_batch(plan(&client.map(), clone, ids, edit)?, None, *patience).await?,
+                client
+                    .push_batch(plan(&client.map(), clone, ids, edit)?, None, self.job.while_serving())
+                    .await?,
             )
             .await
         };

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use embedps_admin::Admin;
-use embedps_client::Client;
+use embedps_client::{Client, Patience};
 use embedps_table::{Table, Usage};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,11 @@ pub struct Job<'a> {
 }
 
 impl Job<'_> {
+    /// For a pull or a push, which may have to wait for many others.
+    pub(crate) fn while_serving(&self) -> Patience {
+        Patience::WhileServing(self.patience)
+    }
+
     /// Over all shards, with every push that was acknowledged before the call.
     pub(crate) async fn usage(&self, table: &Table) -> Result<Usage, embedps_admin::Error> {
         let shards = self.admin.usage(self.client.map(), table.id, self.patience).await;

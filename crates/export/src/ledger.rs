@@ -193,17 +193,19 @@ impl Ledger<'_> {
     }
 
     async fn write(&self) -> Result<()> {
-        let (Job { client, part, patience, .. }, Row { step, drops_first, pulse }) =
-            (&self.job, self.own.get());
+        let (Job { client, part, .. }, Row { step, drops_first, pulse }) = (&self.job, self.own.get());
         let row = [step.into(), drops_first.into(), pulse.into()];
         let plan = PushPlan::import(&client.map(), self.table, &[part.index.into()], Edit::Weights(&row))?;
-        await_saved(&self.job, client.push_batch(plan, None, *patience).await?).await
+        await_saved(&self.job, client.push_batch(plan, None, self.job.while_serving()).await?).await
     }
 
     async fn read(&self) -> Result<Vec<Row>> {
         let ids = Vec::from_iter(0..self.job.part.count.into());
-        let rows =
-            self.job.client.pull_many(&[Keys { table: self.table, ids: &ids }], self.job.patience).await?;
+        let rows = self
+            .job
+            .client
+            .pull_many(&[Keys { table: self.table, ids: &ids }], self.job.while_serving())
+            .await?;
         let decode = |&[step, drops_first, pulse]: &[f32; 3]| Row {
             step: step as u8,
             drops_first: drops_first != 0.0,

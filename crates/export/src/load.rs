@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use embedps_client::{Ack, Error, PushPlan};
 use embedps_protocol::WorkerMap;
 use embedps_table::{Table, TableId};
@@ -16,7 +16,6 @@ use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::FooterTail;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 
 use crate::chain::Replay;
 use crate::columns::{Columns, Widths};
@@ -223,7 +222,7 @@ impl Targets {
         );
         let push = async |(plan, rows)| {
             let flight = flights.acquire().await?;
-            let ack = job.client.push_batch(plan, None, job.patience).await?;
+            let ack = job.client.push_batch(plan, None, job.while_serving()).await?;
             anyhow::Ok(async move {
                 let _flight = flight;
                 await_saved(job, ack).await.map(|()| bar.inc(rows))
@@ -246,11 +245,9 @@ pub(crate) fn push_bytes(map: &WorkerMap) -> u64 {
 
 /// It is no `flush`, which would wait for all other pushes too.
 pub(crate) async fn await_saved(job: &Job<'_>, ack: Ack) -> Result<()> {
-    match timeout(job.patience, ack.wait()).await {
-        Ok(report) if report.is_saved() => Ok(()),
-        Ok(report) => bail!(Error::Push(vec![report.clone()])),
-        Err(_) => bail!(Error::Unavailable(job.client.unanswered())),
-    }
+    let report = job.client.await_push(&ack, job.while_serving()).await?;
+    ensure!(report.is_saved(), Error::Push(vec![report.clone()]));
+    Ok(())
 }
 
 pub(crate) fn check_losses(job: &Job<'_>) -> Result<()> {

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use embedps_client::{
-    CallId, Config, Edit, GradientMatrix, Gradients, Home, Keys, PushPlan, RowMatrix, Skip, abridge,
+    CallId, Config, Edit, GradientMatrix, Gradients, Home, Keys, Patience, PushPlan, RowMatrix, Skip, abridge,
 };
 use embedps_follow::Reader;
 use embedps_table::{NamedSettings, Rate, SettingSet, TableId};
@@ -26,6 +26,7 @@ use crate::pulling::Pulling;
 use crate::snapshots::{Choice, Contents, SnapshotOf, Transfer};
 use crate::table::{Definition, NameOrTable, Table};
 use crate::table_stats::{TableStats, table_stats};
+use crate::timeouts::{PushWait, Timeout};
 use crate::waits::{Wait, is_background};
 
 #[pyclass(frozen, module = "embedps._native")]
@@ -40,9 +41,8 @@ pub(crate) struct Client {
 }
 
 impl Client {
-    fn connect(py: Python, config: Config, timeout: f64) -> PyResult<Self> {
-        let client =
-            block_on(py, embedps_client::Client::connect(config, seconds(timeout)))?.map_err(exception)?;
+    fn connect(py: Python, config: Config, timeout: Timeout) -> PyResult<Self> {
+        let client = block_on(py, embedps_client::Client::connect(config, timeout.0))?.map_err(exception)?;
         Ok(Self {
             home: client.home().clone(),
             cluster: client.map().cluster,
@@ -67,18 +67,19 @@ struct SlowCall {
 }
 
 impl Client {
-    /// Returns the seconds that are left.
+    /// Returns the patience that is left.
     fn renew_wires<'a>(
         &self,
         py: Python,
         tables: impl Iterator<Item = &'a embedps_table::Table> + Clone,
-        timeout: f64,
-    ) -> PyResult<f64> {
+        patience: Patience,
+    ) -> PyResult<Patience> {
         let client = self.client.get()?;
         if !client.doubts_wires(tables.clone()) {
-            return Ok(timeout);
+            return Ok(patience);
         }
-        Ok(block_on(py, client.renew_wires(&Vec::from_iter(tables), seconds(timeout)))?.as_secs_f64())
+        let left = patience.countdown();
+        block_on(py, client.renew_wires(&Vec::from_iter(tables), patience.span())).map(|()| left())
     }
 
     fn reader(&self) -> PyResult<&Reader> {
@@ -94,17 +95,15 @@ impl Client {
 #[pymethods]
 impl Client {
     #[new]
-    #[pyo3(signature = (addresses, timeout, max_unacknowledged, waits_in_line = false))]
     fn new(
         py: Python,
         addresses: Vec<String>,
-        timeout: f64,
+        timeout: Timeout,
         max_unacknowledged: usize,
-        waits_in_line: bool,
     ) -> PyResult<Self> {
         crate::callers::current(py)?;
         let mut config = Config::new(addresses.iter().map(|text| text.as_str().into()).collect());
-        (config.limits.max_unacknowledged, config.waits_in_line) = (max_unacknowledged, waits_in_line);
+        config.limits.max_unacknowledged = max_unacknowledged;
         Self::connect(py, config, timeout)
     }
 
@@ -114,7 +113,7 @@ impl Client {
     }
 
     /// A new client of the same cluster. It is the one method that a forked child may call.
-    fn reconnect(&self, py: Python, timeout: f64) -> PyResult<Self> {
+    fn reconnect(&self, py: Python, timeout: Timeout) -> PyResult<Self> {
         Self::connect(py, self.home.config(), timeout)
     }
 
@@ -164,9 +163,8 @@ impl Client {
         block_on(py, self.client.get()?.drop_table(table.subject(), seconds(timeout)))?.map_err(exception)
     }
 
-    fn set_lr(&self, py: Python, table: &Table, lr: f32, timeout: f64) -> PyResult<Table> {
-        let changed =
-            block_on(py, self.client.get()?.set_rate(&table.0, Rate::chosen(lr), seconds(timeout)))?;
+    fn set_lr(&self, py: Python, table: &Table, lr: f32, timeout: Timeout) -> PyResult<Table> {
+        let changed = block_on(py, self.client.get()?.set_rate(&table.0, Rate::chosen(lr), timeout.0))?;
         Ok(table.changed_to(changed.map_err(exception)?))
     }
 
@@ -178,18 +176,23 @@ impl Client {
         model: Definition,
         names: Vec<String>,
         evicts_at_random: bool,
-        timeout: f64,
+        timeout: Timeout,
     ) -> PyResult<Table> {
         let named = NamedSettings { settings: SettingSet::named(&names), model: model.spec()? };
-        let (client, began, timeout) = (self.client.get()?, Instant::now(), seconds(timeout));
+        let (client, left) = (self.client.get()?, timeout.0.countdown());
         if !evicts_at_random {
             block_on(
                 py,
-                crate::loads::check_alteration(client, self.reader()?.admin(), &table.0, &named, timeout),
+                crate::loads::check_alteration(
+                    client,
+                    self.reader()?.admin(),
+                    &table.0,
+                    &named,
+                    left().span(),
+                ),
             )??;
         }
-        let changed =
-            block_on(py, client.alter_table(&table.0, named, timeout.saturating_sub(began.elapsed())))?;
+        let changed = block_on(py, client.alter_table(&table.0, named, left()))?;
         Ok(table.changed_to(changed.map_err(exception)?))
     }
 
@@ -212,7 +215,7 @@ impl Client {
         py: Python<'py>,
         tables: Vec<Bound<'py, Table>>,
     ) -> PyResult<Vec<Bound<'py, Table>>> {
-        self.renew_wires(py, tables.iter().map(|it| &it.get().0), f64::INFINITY)?;
+        self.renew_wires(py, tables.iter().map(|it| &it.get().0), seconds(f64::INFINITY).into())?;
         let known = &self.client.get()?.map().tables;
         let follow = |table: &Bound<'py, Table>| match known.with_present_wire(&table.get().0) {
             Cow::Borrowed(_) => Ok(table.clone()),
@@ -235,7 +238,7 @@ impl Client {
         ids: PyReadonlyArray1<u64>,
         rows: Option<PyReadonlyArray2<f32>>,
         batch: Option<u64>,
-        timeout: f64,
+        timeout: Timeout,
     ) -> PyResult<Ack> {
         let edit = match &rows {
             None => Edit::Delete,
@@ -246,9 +249,8 @@ impl Client {
         };
         self.check_pushes(py, false)?;
         let (client, ids) = (on_their_behalf(py, self.client.get()?)?, ids.as_slice()?);
-        let editing = async {
-            client.push_batch(client.plan_edit(&table.0, ids, edit)?, batch, seconds(timeout)).await
-        };
+        let editing =
+            async { client.push_batch(client.plan_edit(&table.0, ids, edit)?, batch, timeout.0).await };
         let ack = self.push_wait.time(|| block_on(py, editing))?.map_err(exception)?;
         Ok(Ack::new(ack, self.push_wait.clone(), self.client.get()?.losses()))
     }
@@ -305,29 +307,26 @@ impl Client {
         Ok(PyArray1::from_vec(py, py.detach(|| ids.iter().map(|id| map.shard_of(*id).0.into()).collect())))
     }
 
-    #[pyo3(signature = (batches, partial, timeout, lookup = false, is_awaited = true, waits_in_line = false))]
-    #[allow(clippy::too_many_arguments)]
+    #[pyo3(signature = (batches, partial, timeout, lookup = false, is_awaited = true))]
     fn pull(
         &self,
         py: Python,
         batches: Vec<(Bound<Table>, PyReadonlyArray1<u64>)>,
         partial: bool,
-        timeout: f64,
+        timeout: Timeout,
         lookup: bool,
         is_awaited: bool,
-        waits_in_line: bool,
     ) -> PyResult<Pull> {
         let keys =
             batches.iter().map(|(table, ids)| Ok(Keys { table: &table.get().0, ids: ids.as_slice()? }));
         let (client, keys) = (self.client.get()?, keys.collect::<PyResult<Vec<_>>>()?);
         self.check_pushes(py, partial)?;
-        let timeout =
-            self.pull_wait.time(|| self.renew_wires(py, keys.iter().map(|it| it.table), timeout))?;
-        let client = &client.waiting_in_line(waits_in_line);
+        let patience =
+            self.pull_wait.time(|| self.renew_wires(py, keys.iter().map(|it| it.table), timeout.0))?;
         let start =
             if lookup { embedps_client::Client::lookup_many } else { embedps_client::Client::prefetch };
         let prefetch =
-            self.pull_wait.time(|| detach(py, || start(client, &keys, skip(partial), seconds(timeout))))?;
+            self.pull_wait.time(|| detach(py, || start(client, &keys, skip(partial), patience)))?;
         let floats = keys.iter().map(|keys| keys.ids.len() * keys.table.spec.dim as usize).sum();
         Ok(Pull::new(
             Pulling::new(runtime(py)?, prefetch.map_err(exception)?, floats, is_awaited),
@@ -346,7 +345,7 @@ impl Client {
         rate_factors: Vec<f32>,
         partial: bool,
         batch: Option<u64>,
-        timeout: f64,
+        timeout: Timeout,
         on_huge: Option<Bound<PyAny>>,
     ) -> PyResult<(Ack, Option<Bound<'py, PyArray1<bool>>>)> {
         let gradients = batches.iter().map(|(table, ids, values)| {
@@ -357,13 +356,13 @@ impl Client {
         losses::warn(py, &client.losses())?;
         self.check_pushes(py, partial)?;
         let wait = &self.push_wait;
-        let timeout = wait.time(|| self.renew_wires(py, gradients.iter().map(|it| it.table), timeout))?;
+        let patience = wait.time(|| self.renew_wires(py, gradients.iter().map(|it| it.table), timeout.0))?;
         let plan = || PushPlan::scheduled(&client.map(), &gradients, &rate_factors);
         let send = |plan| async {
             if partial {
-                client.push_available(plan, seconds(timeout)).await
+                client.push_available(plan, patience).await
             } else {
-                Ok((client.push_batch(plan, batch, seconds(timeout)).await?, Vec::new()))
+                Ok((client.push_batch(plan, batch, patience).await?, Vec::new()))
             }
         };
         let (ack, skipped) = wait.time(|| warn_and_send(py, plan, on_huge.as_ref(), send))?;
@@ -397,22 +396,15 @@ impl Client {
 
     /// Fills each array with its layout's rows in the wire's form. Nothing writes there once this has returned or raised.
     #[allow(unsafe_code)]
-    #[pyo3(signature = (wanted, timeout, lookup = false, waits_in_line = false))]
-    fn pull_into(
-        &self,
-        py: Python,
-        mut wanted: Vec<Wanted>,
-        timeout: f64,
-        lookup: bool,
-        waits_in_line: bool,
-    ) -> PyResult<()> {
-        let client = self.client.get()?.waiting_in_line(waits_in_line);
+    #[pyo3(signature = (wanted, timeout, lookup = false))]
+    fn pull_into(&self, py: Python, mut wanted: Vec<Wanted>, timeout: Timeout, lookup: bool) -> PyResult<()> {
+        let client = self.client.get()?;
         let tables: Vec<_> = wanted.iter().map(|(tables, ..)| matrices::tables(tables)).collect();
         let outs = tables.iter().zip(&mut wanted).map(|(tables, (_, layout, out))| {
             Ok(RowMatrix { tables, layout: &layout.get().0, out: out.as_slice_mut()? })
         });
         self.check_pushes(py, false)?;
-        let (outs, timeout) = (outs.collect::<PyResult<_>>()?, seconds(timeout));
+        let (outs, timeout) = (outs.collect::<PyResult<_>>()?, timeout.0);
         let pulling = async {
             // SAFETY: `block_on` ends the future or drops it.
             unsafe {
@@ -436,7 +428,7 @@ impl Client {
         py: Python,
         pushed: Vec<Pushed>,
         batch: Option<u64>,
-        timeout: f64,
+        timeout: Timeout,
         on_huge: Option<Bound<PyAny>>,
     ) -> PyResult<Ack> {
         matrices::give_back(py);
@@ -457,7 +449,7 @@ impl Client {
                 })
             });
         let gradients = gradients.collect::<PyResult<Vec<_>>>()?;
-        let send = |plan| client.push_batch(plan, batch, seconds(timeout));
+        let send = |plan| client.push_batch(plan, batch, timeout.0);
         let pushing = || warn_and_send(py, || client.plan_from(&gradients), on_huge.as_ref(), send);
         Ok(Ack::new(self.push_wait.time(pushing)?, self.push_wait.clone(), client.losses()))
     }
@@ -496,10 +488,10 @@ impl Client {
         block_on(py, self.client.get()?.take_name(name, seconds(timeout)))?.map_err(exception)
     }
 
-    fn resume(&self, py: Python, tables: Vec<Bound<Table>>, timeout: f64) -> PyResult<u64> {
+    fn resume(&self, py: Python, tables: Vec<Bound<Table>>, timeout: Timeout) -> PyResult<u64> {
         let tables: Vec<_> = tables.iter().map(|table| table.get().0.clone()).collect();
         let client = on_their_behalf(py, self.client.get()?)?;
-        block_on(py, client.resume(&tables, seconds(timeout)))?.map_err(exception)
+        block_on(py, client.resume(&tables, timeout.0))?.map_err(exception)
     }
 
     fn is_replay(&self, tables: Vec<Bound<Table>>, batch: u64) -> PyResult<bool> {
@@ -624,21 +616,31 @@ impl Client {
         Ok(abridge(&self.client.get()?.unanswered()))
     }
 
-    fn flush(&self, py: Python, timeout: f64) -> PyResult<()> {
+    fn flush(&self, py: Python, timeout: Timeout) -> PyResult<()> {
         let client = on_their_behalf(py, self.client.get()?)?;
-        self.push_wait.time(|| block_on(py, client.flush(seconds(timeout))))?.map_err(exception)?;
+        self.push_wait.time(|| block_on(py, client.flush(timeout.0)))?.map_err(exception)?;
         matrices::give_back(py);
         losses::warn(py, &client.losses())
     }
 
     /// As `flush`, but leaves the failures to be reported later.
-    fn settle(&self, py: Python, timeout: f64) -> PyResult<()> {
-        block_on(py, self.client.get()?.settle(seconds(timeout)))?.map_err(exception)
+    fn settle(&self, py: Python, timeout: Timeout) -> PyResult<()> {
+        block_on(py, self.client.get()?.settle(timeout.0))?.map_err(exception)
     }
 
-    fn close(&self, py: Python, timeout: f64) -> PyResult<()> {
+    /// Raises if the push is still unanswered when the timeout has run out.
+    fn await_push(&self, py: Python, ack: &Ack, timeout: Timeout) -> PyResult<()> {
+        let waiting = self.client.get()?.await_push(ack.get()?, timeout.0);
+        self.push_wait.time(|| block_on(py, waiting))?.map(drop).map_err(exception)
+    }
+
+    fn begin_wait(&self, timeout: Timeout) -> PyResult<PushWait> {
+        Ok(PushWait::begin(self.client.get()?, timeout.0))
+    }
+
+    fn close(&self, py: Python, timeout: Timeout) -> PyResult<()> {
         let client = on_their_behalf(py, self.client.get()?)?;
-        let closed = block_on(py, client.close(seconds(timeout)))?;
+        let closed = block_on(py, client.close(timeout.0))?;
         matrices::give_back(py);
         closed.map_err(exception)?;
         losses::warn(py, &client.losses())

@@ -67,6 +67,10 @@ impl Ack {
     pub(crate) fn new(ack: embedps_client::Ack, waited: Wait, losses: Losses) -> Self {
         Self { ack: Local::new(ack), waited, losses }
     }
+
+    pub(crate) fn get(&self) -> PyResult<&embedps_client::Ack> {
+        self.ack.get()
+    }
 }
 
 #[pymethods]

@@ -25,6 +25,7 @@ mod store;
 mod sums;
 mod table;
 mod table_stats;
+mod timeouts;
 mod waits;
 
 #[pyo3::pymodule]

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use embedps_client::{Error, Prefetch, Rows};
 use tokio::runtime::Runtime;
-use tokio::sync::OnceCell;
+use tokio::sync::SetOnce;
 use tokio::task::{AbortHandle, spawn_blocking};
 
 /// Fewer floats than this are put in order in well under a millisecond, when they are asked for.
@@ -14,11 +14,13 @@ const MIN_EARLY_FLOATS: usize = 1 << 19;
 pub(crate) struct Pulling {
     shared: Arc<Shared>,
     early: Option<AbortHandle>,
+    /// Whether the one caller that can wait for it may also drive it.
+    is_awaited: bool,
 }
 
 struct Shared {
     prefetch: tokio::sync::Mutex<Prefetch>,
-    result: OnceCell<Result<Rows, Error>>,
+    result: SetOnce<Result<Rows, Error>>,
     /// Locked while they are being filled.
     arrays: Mutex<Arrays>,
 }
@@ -33,15 +35,17 @@ impl Pulling {
     /// `floats` is the size of all its rows. Unless it `is_awaited` at once, a task takes it through any restore.
     pub(crate) fn new(runtime: &Runtime, prefetch: Prefetch, floats: usize, is_awaited: bool) -> Self {
         let arrays = Mutex::new(Arrays::Due);
-        let shared = Arc::new(Shared { prefetch: prefetch.into(), result: OnceCell::new(), arrays });
+        let shared = Arc::new(Shared { prefetch: prefetch.into(), result: SetOnce::new(), arrays });
         let is_large = floats >= MIN_EARLY_FLOATS;
         let early = (is_large || !is_awaited)
             .then(|| runtime.spawn(shared.clone().see_through(is_large)).abort_handle());
-        Self { shared, early }
+        Self { shared, early, is_awaited }
     }
 
+    /// Only its task drives a prefetch. A wait that a signal has interrupted is not polled while the handler runs, and the
+    /// handler may wait too.
     pub(crate) async fn result(&self) -> &Result<Rows, Error> {
-        self.shared.result().await
+        if self.is_awaited { self.shared.drive().await } else { self.shared.result.wait().await }
     }
 
     /// The `rows` that [`Pulling::result`] gave, table by table. It may block.
@@ -58,8 +62,12 @@ impl Drop for Pulling {
 }
 
 impl Shared {
-    async fn result(&self) -> &Result<Rows, Error> {
-        self.result.get_or_init(async || (&mut *self.prefetch.lock().await).await).await
+    async fn drive(&self) -> &Result<Rows, Error> {
+        let mut prefetch = self.prefetch.lock().await;
+        if !self.result.initialized() {
+            let _ = self.result.set((&mut *prefetch).await);
+        }
+        self.result.get().expect("it has just been set")
     }
 
     fn lock(&self) -> std::sync::MutexGuard<'_, Arrays> {
@@ -67,7 +75,7 @@ impl Shared {
     }
 
     async fn see_through(self: Arc<Self>, fills_arrays: bool) {
-        self.result().await;
+        self.drive().await;
         if !fills_arrays {
             return;
         }

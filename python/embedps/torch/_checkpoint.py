@@ -21,6 +21,7 @@ from embedps._handles import Handle
 from embedps._snapshots import PATIENCE_S, Location
 from embedps._store import Store
 from embedps._table import Table
+from embedps._timeouts import WhileServing
 from embedps.torch._dense import Dense, unwrap
 from embedps.torch._ownership import ModelTables
 from embedps.torch._ranks import Ranks
@@ -58,7 +59,7 @@ def save(
         metadata: Rank 0's is kept. It and the other arguments are as for `Client.snapshot`.
     """
     ranks, timeout = Ranks(process_group), as_seconds(timeout)
-    ranks.together(lambda: client.flush(timeout))
+    ranks.together(lambda: client.flush(WhileServing(timeout)))
     state = ranks.together(lambda: unwrap(state_dict))
     model = ModelTables(state, client, ranks, timeout)
     given = tables if tables is None or isinstance(tables, str) else list(tables)
@@ -69,7 +70,7 @@ def save(
 
     def prepare() -> str:
         for each in model.clients():
-            each.flush(timeout)
+            each.flush(WhileServing(timeout))
             _refuse_replay(each, names, timeout)
         if lacking := model.lacking(names):
             raise ValueError(f"nothing was saved, since the checkpoint would lack {lacking}")
@@ -138,8 +139,7 @@ def load(
     def prepare() -> tuple[str, str, Dense, dict[str, _native.SavedTable]]:
         refuse_late_load()
         for each in model.clients():
-            native, left_s = each._connection.in_order(timeout)
-            native.settle(left_s)
+            each._connection.settle(WhileServing(timeout))
             notes[each._connection] = _native.snapshot_notes(folder, each._connection.batches.writer)
         metadata, name, held = notes[client._connection]
         if name is None:

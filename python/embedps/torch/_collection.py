@@ -17,6 +17,7 @@ from torch import Tensor, nn
 from embedps._arguments import DEFAULT_TIMEOUT_S
 from embedps._client import Client
 from embedps._table import Table
+from embedps._timeouts import Timeout
 from embedps.torch._backward import note_unused
 from embedps.torch._devices import to_device
 from embedps.torch._features import Keyed, Mapped, Names, read
@@ -56,7 +57,7 @@ class Collection(RemoteModule):
         lookup: bool,
         push_on_backward: bool,
         gradient_scale: float | None,
-        timeout: float,
+        timeout: Timeout,
     ) -> None:
         super().__init__(Link(tables.values(), push_on_backward, gradient_scale, timeout), lookup)
         # For each key of the output, the feature that it is made from.
@@ -185,7 +186,7 @@ class EmbeddingBagCollection(Collection):
         lookup: bool = False,
         push_on_backward: bool = False,
         gradient_scale: float | None = None,
-        timeout: float = DEFAULT_TIMEOUT_S,
+        timeout: Timeout = DEFAULT_TIMEOUT_S,
     ) -> None:
         super().__init__(tables, lookup, push_on_backward, gradient_scale, timeout)
         modes = dict.fromkeys(tables, mode) if isinstance(mode, str) else mode
@@ -206,7 +207,7 @@ class EmbeddingBagCollection(Collection):
         lookup: bool = False,
         push_on_backward: bool = False,
         gradient_scale: float | None = None,
-        timeout: float = DEFAULT_TIMEOUT_S,
+        timeout: Timeout = DEFAULT_TIMEOUT_S,
         **definition: Any,
     ) -> "EmbeddingBagCollection":
         """Creates or opens a table for each of TorchRec's `EmbeddingBagConfig`s.
@@ -313,7 +314,7 @@ class EmbeddingCollection(Collection):
         lookup: bool = False,
         push_on_backward: bool = False,
         gradient_scale: float | None = None,
-        timeout: float = DEFAULT_TIMEOUT_S,
+        timeout: Timeout = DEFAULT_TIMEOUT_S,
     ) -> None:
         super().__init__(tables, lookup, push_on_backward, gradient_scale, timeout)
         self._need_indices = need_indices
@@ -329,7 +330,7 @@ class EmbeddingCollection(Collection):
         lookup: bool = False,
         push_on_backward: bool = False,
         gradient_scale: float | None = None,
-        timeout: float = DEFAULT_TIMEOUT_S,
+        timeout: Timeout = DEFAULT_TIMEOUT_S,
         **definition: Any,
     ) -> "EmbeddingCollection":
         """As `EmbeddingBagCollection.from_configs`, for TorchRec's `EmbeddingConfig`s."""

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 
 from embedps import _native
 from embedps._connection import Connection
+from embedps._timeouts import Timeout
 from embedps.torch import _marks
 from embedps.torch._ranks import Ranks
 
@@ -58,7 +59,7 @@ def unconfirmed(connection: Connection, tables: list[_native.Table], batch: int)
 
 
 def confirm_alone(
-    connection: Connection, tables: list[_native.Table], batch: int, is_free: bool, timeout: float
+    connection: Connection, tables: list[_native.Table], batch: int, is_free: bool, timeout: Timeout
 ) -> None:
     """Before a push of the writer's own gradients."""
     marks = _check(connection, tables, 0, None if is_free else batch, timeout)
@@ -66,7 +67,7 @@ def confirm_alone(
 
 
 def confirm_group(
-    ranks: Ranks, connection: Connection, tables: list[_native.Table], batch: int, timeout: float
+    ranks: Ranks, connection: Connection, tables: list[_native.Table], batch: int, timeout: Timeout
 ) -> None:
     """Before the first merged step. No rank changes its mark until all have checked."""
     names = ranks.gather(connection.batches.writer)
@@ -80,7 +81,7 @@ def is_new_to_group(connection: Connection, tables: list[_native.Table]) -> bool
     return not all(of(connection).groups.get(it.id) for it in tables)
 
 
-def read_marks(connection: Connection, tables: list[_native.Table], timeout: float) -> list[int]:
+def read_marks(connection: Connection, tables: list[_native.Table], timeout: Timeout) -> list[int]:
     """It asks every shard, so it reads those of all open tables at once. No later push then needs to wait."""
     marks, writer = of(connection).marks, str(connection.batches.writer)
     if any(it.id not in marks for it in tables):
@@ -96,7 +97,7 @@ def _mark_of(writer: str) -> str:
 
 
 def _check(
-    connection: Connection, tables: list[_native.Table], group: int, batch: int | None, timeout: float
+    connection: Connection, tables: list[_native.Table], group: int, batch: int | None, timeout: Timeout
 ) -> list[int]:
     """Returns the writer's marks."""
     if connection.batches.writer is None:
@@ -118,7 +119,7 @@ def _check(
 
 
 def _have_ended(
-    connection: Connection, groups: list[tuple[_native.Table, int]], batch: int, timeout: float
+    connection: Connection, groups: list[tuple[_native.Table, int]], batch: int, timeout: Timeout
 ) -> bool:
     """Whether, in each table, that group's writers have all stopped at one position, up to `batch`."""
     native, tables = connection.native, [table for table, _ in groups]
@@ -134,7 +135,7 @@ def _have_ended(
 
 
 def _record(
-    connection: Connection, tables: list[_native.Table], marks: list[int], group: int, timeout: float
+    connection: Connection, tables: list[_native.Table], marks: list[int], group: int, timeout: Timeout
 ) -> None:
     if changed := [table for table, it in zip(tables, marks, strict=True) if it % _CHANGE != group]:
         mark, number = _mark_of(str(connection.batches.writer)), (max(marks) // _CHANGE + 1) * _CHANGE + group

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import torch
 from torch import Tensor
 
+from embedps._timeouts import Timeout
 from embedps.torch._devices import adopt, to_device
 from embedps.torch._layout import Layout, Tables, unite
 
@@ -15,7 +16,7 @@ class Gradient(NamedTuple):
 
     layout: Layout
     values: Tensor
-    timeout: float
+    timeout: Timeout
     # Whoever prefetches or has a GPU does not want to wait for the push either.
     in_background: bool
     # What `values` have yet to be multiplied by. A tensor has one element.

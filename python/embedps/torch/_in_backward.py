@@ -12,6 +12,7 @@ import torch
 from torch import Tensor, nn
 
 from embedps._table import Table
+from embedps._timeouts import Timeout
 from embedps.torch._schedules import Group, rate_factor, refuse_old_rates
 
 # Options of an optimizer that do not change what it computes.
@@ -20,7 +21,7 @@ _KERNEL_OPTIONS = ("foreach", "fused", "capturable")
 _EPS = 1e-8
 
 
-def rate_factors(tables: Sequence[Table], stand_in: Tensor, timeout: float) -> list[float]:
+def rate_factors(tables: Sequence[Table], stand_in: Tensor, timeout: Timeout) -> list[float]:
     """One for each such optimizer of the module. Raises if it is not that of the tables."""
     optimizers = _optimizers(stand_in)
     for optimizer in optimizers:

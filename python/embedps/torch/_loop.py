@@ -9,6 +9,7 @@ from torch import nn
 
 from embedps._connection import Connection
 from embedps._readings import stay_failed
+from embedps._timeouts import longest
 from embedps.torch._buffers import Buffers
 from embedps.torch._gradient import Gradient
 from embedps.torch._link import Link
@@ -107,7 +108,7 @@ def _start_pulls(ids: Mapping[Any, Any]) -> Pulls:
             lookups[key] += module._lookups(call)
     pulls = {}
     for key, group in links.items():
-        prefetched = Prefetched(key[0], lookups[key], max(link.timeout for link in group))
+        prefetched = Prefetched(key[0], lookups[key], longest(link.timeout for link in group))
         pulls.update(dict.fromkeys(group, prefetched))
     return pulls
 

@@ -11,10 +11,11 @@ import numpy as np
 from embedps import _native
 from embedps._connection import Connection
 from embedps._errors import Error
+from embedps._timeouts import Timeout
 
 
 @contextmanager
-def holding(connection: Connection, writer: str, timeout: float) -> Iterator[_native.Client]:
+def holding(connection: Connection, writer: str, timeout: Timeout) -> Iterator[_native.Client]:
     """A second client under that name. It fences the process that has had the name."""
     native = connection.native.reconnect(timeout)
     try:
@@ -24,7 +25,9 @@ def holding(connection: Connection, writer: str, timeout: float) -> Iterator[_na
         native.close(0.0)
 
 
-def put(connection: Connection, mark: str, tables: list[_native.Table], number: int, timeout: float) -> None:
+def put(
+    connection: Connection, mark: str, tables: list[_native.Table], number: int, timeout: Timeout
+) -> None:
     """The number must be higher than the one that the tables have."""
     with holding(connection, mark, timeout) as native:
         unblock(native, mark, tables, number, timeout)
@@ -32,7 +35,7 @@ def put(connection: Connection, mark: str, tables: list[_native.Table], number: 
 
 
 def unblock(
-    native: _native.Client, writer: str, tables: list[_native.Table], position: int, timeout: float
+    native: _native.Client, writer: str, tables: list[_native.Table], position: int, timeout: Timeout
 ) -> None:
     """For a caller who knows that the tables have none of the writer's batches from `position` on.
 
@@ -48,7 +51,7 @@ def unblock(
             native.raise_position(writer, tables, position, timeout)
 
 
-def advance(native: _native.Client, tables: list[_native.Table], position: int, timeout: float) -> None:
+def advance(native: _native.Client, tables: list[_native.Table], position: int, timeout: Timeout) -> None:
     """Moves the client's writer on to `position`, and gives up earlier batches that only some shards have."""
 
     def push(some: list[_native.Table], number: int) -> bool:

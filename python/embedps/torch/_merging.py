@@ -19,6 +19,7 @@ from torch import Tensor, distributed
 from embedps import _callers, _native
 from embedps._connection import Connection
 from embedps._table import Table
+from embedps._timeouts import longest
 from embedps.torch import _division
 from embedps.torch._devices import has_streams, host_buffer, to_device
 from embedps.torch._gradient import Gradient, overflow_of
@@ -228,7 +229,7 @@ class _Exchange:
             sums.index_add_(0, rows, part)
         in_background = has_streams(matrix.first.stand_in.device) or link.prefetched is not None
         in_background |= any(it.in_background for it in matrix.gradients)
-        timeout = max([link.timeout, *(it.timeout for it in matrix.gradients)])
+        timeout = longest([link.timeout, *(it.timeout for it in matrix.gradients)])
         rate = rate_factor(self._optimizer, matrix.first.group)
         return Gradient(layout, sums, timeout, in_background, rate_factor=rate)
 

@@ -11,9 +11,9 @@ import torch
 from torch.nn import functional
 
 from embedps import _native
-from embedps._arguments import waits_in_line
 from embedps._connection import Connection
 from embedps._errors import PushesLost
+from embedps._timeouts import Timeout, countdown
 from embedps.torch._devices import Download, adopt, to_device
 from embedps.torch._layout import SignedIds, Tables, unite
 from embedps.torch._pulling import Found, Lookup, join, plan, pull
@@ -44,9 +44,9 @@ class _Answer(NamedTuple):
 class Prefetched:
     """One client's rows for a batch. Another thread brings them all the way to their devices."""
 
-    def __init__(self, connection: Connection, lookups: Sequence[Lookup], timeout: float) -> None:
-        is_patient = waits_in_line(timeout)
-        _, timeout = connection.within(timeout)
+    def __init__(self, connection: Connection, lookups: Sequence[Lookup], timeout: Timeout) -> None:
+        left = countdown(timeout)
+        connection.within(timeout)
         self._background, self._process = connection.background, _native.this_process()
         wait_for_ids = download_ids(lookups)
         self._is_serving = any(lookup.is_serving for lookup in lookups)
@@ -66,11 +66,11 @@ class Prefetched:
 
         def job() -> dict[Tables, list[_Answer]]:
             ids, answers = [join(it) for it in wait_for_ids()], defaultdict(list)
-            for answer in map(_Answer, lookups, ids, pull(connection, lookups, ids, timeout, is_patient)):
+            for answer in map(_Answer, lookups, ids, pull(connection, lookups, ids, left())):
                 answers[answer.lookup.tables].append(answer)
             return answers
 
-        self._pull = self._background.pull(job, timeout)
+        self._pull = self._background.pull(job, left())
 
     def begin(self, depth: int) -> None:
         """It is the batch's turn."""

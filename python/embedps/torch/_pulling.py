@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from embedps._connection import Connection
+from embedps._timeouts import Timeout
 from embedps.torch import _wires
 from embedps.torch._devices import host_buffer, upload, uploading
 from embedps.torch._layout import Layout, SignedIds, Tables, lay_out
@@ -70,8 +71,7 @@ def pull(
     connection: Connection,
     lookups: Sequence[Lookup],
     ids: Sequence[SignedIds],
-    timeout: float,
-    waits_in_line: bool,
+    timeout: Timeout,
 ) -> list[Found]:
     """`ids` are those of the lookups, joined."""
     wanted, plans, found = [], defaultdict(list), {}
@@ -87,7 +87,7 @@ def pull(
         array[end:] = 0
         wanted.append((natives, layout.native, array[:end]))
         plans[lookup.device].append((nth, layout, places, packed.view(shape), natives[0].wire))
-    connection.native.pull_into(wanted, timeout, any(it.is_serving for it in lookups), waits_in_line)
+    connection.native.pull_into(wanted, timeout, any(it.is_serving for it in lookups))
     for device, some in plans.items():
         with uploading(device):
             for nth, layout, places, packed, wire in some:

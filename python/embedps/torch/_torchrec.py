@@ -18,6 +18,7 @@ from embedps._arguments import DEFAULT_TIMEOUT_S
 from embedps._client import Client
 from embedps._definitions import Uniform
 from embedps._table import Table
+from embedps._timeouts import longest
 
 
 class KeyedTensor:
@@ -120,7 +121,7 @@ def open_tables(
         own["init"] = own["init"] if "init" in own else _init_of(config)
         definitions[prefix + config.name] = {"dim": config.embedding_dim, **own}
     timeouts = [it.pop("timeout") for it in definitions.values() if "timeout" in it]
-    tables, outputs = client.open_tables(definitions, max(timeouts, default=DEFAULT_TIMEOUT_S)), {}
+    tables, outputs = client.open_tables(definitions, longest(timeouts or [DEFAULT_TIMEOUT_S])), {}
     for config, table in zip(configs, tables.values(), strict=True):
         _claim(opened := Configured(table, config))
         for feature in config.feature_names:

@@ -217,6 +217,8 @@ pub(super) type Attempt = u16;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Topic {
     Map,
+    /// A barrier that tells whether the shard makes progress.
+    Progress(ShardId),
     Probe(ShardId),
     Session(ShardId),
     Close(ShardId),
@@ -235,6 +237,7 @@ impl Topic {
     fn request_id(self, attempt: Attempt) -> u64 {
         let (kind, subject) = match self {
             Self::Map => (0, 0),
+            Self::Progress(shard) => (0, u64::from(shard.0) + 1),
             Self::Probe(shard) => (1, shard.0.into()),
             Self::Session(shard) => (2, shard.0.into()),
             Self::Close(shard) => (3, shard.0.into()),
@@ -249,7 +252,7 @@ impl Topic {
     pub(super) fn parse(id: u64) -> (Self, Attempt) {
         let subject = id >> 19;
         let topic = match id >> 16 & 7 {
-            0 => Self::Map,
+            0 => subject.checked_sub(1).map_or(Self::Map, |shard| Self::Progress(ShardId(shard as u32))),
             1 => Self::Probe(ShardId(subject as u32)),
             2 => Self::Session(ShardId(subject as u32)),
             3 => Self::Close(ShardId(subject as u32)),

@@ -53,7 +53,7 @@ pub use self::tables::{TableCall, check_definition, resolve};
 use self::writer_calls::WriterCalls;
 pub use self::writer_calls::{Positions, WriterCall};
 use crate::plan::check_cluster;
-use crate::{Error, Lent, Limits, Outage, PullPlan, Pulled, PushPlan, PushReport};
+use crate::{Error, Lent, Limits, Outage, Patience, PullPlan, Pulled, PushPlan, PushReport, Wait};
 
 /// Names a call until it ends. Later calls have greater IDs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -166,14 +166,15 @@ impl Core {
     }
 
     /// Starts a pull, which ends in [`Output::Pulled`].
-    pub fn pull(&mut self, now: Time, plan: &PullPlan, skip: Skip, timeout: Duration) -> CallId {
-        let call = self.begin(now);
+    pub fn pull(&mut self, now: Time, plan: &PullPlan, skip: Skip, patience: impl Into<Patience>) -> CallId {
+        let (call, wait) = (self.begin(now), Wait::new(patience.into(), now));
+        let may_be_held = skip == Skip::Nothing && wait.heeds_progress();
         let tables = if plan.is_probe { &[] } else { &*plan.tables };
         match self.check(tables).and_then(|()| check_cluster(plan.routing(), self.cx.routing())) {
-            Ok(()) if skip == Skip::Nothing && self.pushes.line_ahead(&self.cx, call, plan).is_some() => {
-                self.pulls.hold(now, call, plan, timeout)
+            Ok(()) if may_be_held && self.pushes.line_ahead(&self.cx, call, plan).is_some() => {
+                self.pulls.hold(call, plan, wait)
             }
-            Ok(()) => self.pulls.start(&mut self.cx, call, plan, skip, (now, timeout)),
+            Ok(()) => self.pulls.start(&mut self.cx, call, plan, skip, wait),
             Err(error) => self.cx.outputs.push(Output::Pulled(call, Err(error))),
         }
         call
@@ -210,21 +211,18 @@ impl Core {
         Ok((call, self.pushes.admit(&mut self.cx, call, plan, skip, is_late)?))
     }
 
-    /// A call has outwaited this timeout. Each leader that has kept a push waiting for as long without a word must show that it runs.
-    pub(crate) fn doubt_leaders(&mut self, now: Time, timeout: Duration) {
+    /// Whether a wait for pushes has run out. `is_awaited` is given each shard that owes an answer, with its oldest push.
+    ///
+    /// Ask at least twice in each of the wait's question periods, since this also asks the shards for their progress.
+    pub(crate) fn has_run_out(
+        &mut self,
+        now: Time,
+        wait: &mut Wait,
+        is_awaited: impl Fn(ShardId, CallId) -> bool,
+    ) -> bool {
         self.cx.now = now;
-        self.pushes.doubt_leaders(&mut self.cx, timeout);
-    }
-
-    /// Whether a push waits in a line in which, among so many clients, its turn may well be yet to come.
-    pub(crate) fn awaits_turn(&mut self, now: Time) -> bool {
-        self.cx.now = now;
-        self.pushes.awaits_turn(&self.cx)
-    }
-
-    /// Whether that is so at each of these shards. A shard without a leader has no line.
-    pub(crate) fn awaits_turn_at(&self, outages: &[Outage]) -> bool {
-        outages.iter().all(|it| self.pushes.awaits_turn_at(&self.cx, it.shard))
+        self.pushes.watch(&mut self.cx, wait, is_awaited);
+        now >= wait.ends_at()
     }
 
     /// Stands for a push that could not be made. If that was a batch, no later one overtakes it.
@@ -349,7 +347,7 @@ impl Core {
             Topic::Push(serial) => self.pushes.shard_of(serial),
             Topic::Table(_) => Some(ShardId::CATALOG),
             Topic::Writer(serial) => self.writers.shard_of(serial),
-            Topic::Map => None,
+            Topic::Map | Topic::Progress(_) => None,
         };
         if topic != Topic::Map && !matches!(response.result, Err(Decline::WrongCluster(_))) {
             cx.saw_map_version(from, response.map_version);
@@ -383,6 +381,7 @@ impl Core {
                 cx.probe_answered(from, attempt);
                 self.pushes.handle_probe(cx, shard, (from, attempt), &response.result);
             }
+            Topic::Progress(shard) => self.pushes.handle_barrier(now, shard, attempt, response.result),
             Topic::Close(_) => {}
         }
         // Pulls and writers' calls look for themselves, before they send anything.
@@ -436,7 +435,7 @@ impl Core {
         cx.now = now;
         // What the tasks do can end a hold, and a pull that starts can have tasks.
         while let Some(task) = cx.timers.pop_due(now).or_else(|| {
-            self.pulls.release(cx, |cx, call, plan| self.pushes.line_ahead(cx, call, plan));
+            self.pulls.release(cx, &mut self.pushes);
             cx.timers.pop_due(now)
         }) {
             let next = match task {

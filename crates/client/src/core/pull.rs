@@ -34,7 +34,7 @@ use super::latency::Latency;
 use super::slices::Slices;
 use super::slow_calls::SlowCalls;
 use super::{CallId, Output, Skip, claims};
-use crate::{Error, Outage, PullPlan, Pulled};
+use crate::{Error, Outage, PullPlan, Pulled, Wait};
 
 /// A crowd's first pull waits for a lull of at most this fraction of its timeout, so it still has time to avoid a node that hangs.
 const START_LULLS_PER_TIMEOUT: u32 = 5;
@@ -45,7 +45,7 @@ const UNVERIFIED: &str = "it has changed its leader too often since this client'
 #[derive(Default)]
 pub(super) struct Pulls {
     calls: BTreeMap<CallId, Call>,
-    held: BTreeMap<CallId, held::HeldPull>,
+    held: BTreeMap<CallId, (PullPlan, Wait)>,
     parts: BTreeMap<u64, Part>,
     /// For a shard that is failing, a part that outlives its call, cut down to one key, to notice the recovery.
     canaries: BTreeMap<ShardId, u64>,
@@ -67,20 +67,13 @@ struct Call {
     lull_at: Time,
     /// How long after the last answer `lull_at` lies.
     lull: Duration,
-    /// When it last got rows. A timeout that nobody has chosen begins anew then, since the client itself may be slow to read.
+    /// When it last got rows. That is progress for all its parts, since the client itself may be slow to read.
     served_at: Time,
 }
 
 impl Pulls {
-    pub(super) fn start(
-        &mut self,
-        cx: &mut Context,
-        call: CallId,
-        plan: &PullPlan,
-        skip: Skip,
-        (called, timeout): (Time, Duration),
-    ) {
-        let deadline = called + timeout;
+    pub(super) fn start(&mut self, cx: &mut Context, call: CallId, plan: &PullPlan, skip: Skip, wait: Wait) {
+        let deadline = wait.ends_at();
         let tables_version =
             if plan.is_probe { plan.tables[0].version } else { cx.map.tables_version(&plan.tables) };
         self.least_patience =
@@ -113,8 +106,7 @@ impl Pulls {
                 is_timed: message.is_none_or(|message| message.parts.last() == Some(&at)),
                 rotation,
                 started: cx.now,
-                deadline,
-                renewed_timeout: plan.waits_in_line.then_some(timeout),
+                wait,
                 copies: Vec::new(),
                 first_asked: None,
                 attempts: 0,
@@ -144,7 +136,7 @@ impl Pulls {
         // As a job starts, its connections are being made and all its workers read at once. Copies would only add to that.
         let is_start = self.last_answer.is_none() && cx.crowd.is_large(&cx.limits);
         let (lull_at, lull) = if is_start {
-            let lull = cx.crowd.period(&cx.limits).min(timeout / START_LULLS_PER_TIMEOUT);
+            let lull = cx.crowd.period(&cx.limits).min(wait.span() / START_LULLS_PER_TIMEOUT);
             (cx.now + lull, lull)
         } else {
             let has_shared_messages = messages.iter().any(|it| it.parts.len() > 1);
@@ -153,7 +145,7 @@ impl Pulls {
         if let Some(late_after) = messages.iter().map(|message| self.late_after(cx, message.bytes)).min() {
             cx.timers.set(Task::Call(call), deadline.min(cx.now + late_after));
         }
-        self.calls.insert(call, Call { tables, serials, pulled, lull_at, lull, served_at: called });
+        self.calls.insert(call, Call { tables, serials, pulled, lull_at, lull, served_at: Time::default() });
         self.record(cx, Some(call), |_| {});
     }
 
@@ -193,16 +185,15 @@ impl Pulls {
             self.reroute(cx, serial);
             return None;
         }
-        if let Some((timeout, call)) = part.renewed_timeout.zip(part.call.and_then(|it| self.calls.get(&it)))
-        {
-            part.deadline = part.deadline.max(call.served_at + timeout);
+        if let Some(call) = part.call.and_then(|it| self.calls.get(&it)) {
+            part.wait.note_progress(call.served_at);
         }
         // Even a shard that is known to be unavailable gets the usual time, in case it has just recovered.
         let skip_at = match cx.route(part.shard).unavailable_at {
             Some(at) if part.skip != Skip::Nothing => at.max(part.started + late_after),
-            _ => part.deadline,
+            _ => part.wait.ends_at(),
         };
-        let give_up_at = part.deadline.min(skip_at);
+        let give_up_at = part.wait.ends_at().min(skip_at);
         if part.call.is_some() && std::mem::take(&mut cx.route(part.shard).is_unverified) {
             let (call, outage) = (part.call, Outage { shard: part.shard, reason: UNVERIFIED.into() });
             self.remove(cx, serial);
@@ -274,6 +265,7 @@ impl Pulls {
                     self.notice_time = Duration::ZERO;
                 }
                 (cx.route(shard).unavailable_at, self.last_answer) = (None, Some(cx.now));
+                part.wait.note_progress(cx.now);
                 let Some(rows) = part.slices.add(rows) else { return self.go_on(cx, serial) };
                 self.note_if_last(cx, serial);
                 self.remove(cx, serial);
@@ -322,6 +314,9 @@ impl Pulls {
                 cx.nodes.pull_declined(cx.now, &copy.node, took, usual);
                 if part.attempts == 1 && matches!(result, Err(Decline::Busy)) {
                     part.redirected_by = Some(copy.node.clone());
+                } else if at == 0 && matches!(result, Err(Decline::Busy)) {
+                    // A node redirects a first copy and declines a hedge unseen. Any other it finds no room for only while it serves.
+                    part.wait.note_progress(cx.now);
                 }
                 part.declined.push(copy.node);
                 cx.wake(Task::Pull(serial));
@@ -397,8 +392,8 @@ impl Pulls {
             part.forget_copy(cx, at);
         }
         part.keys = first_key(&part.keys);
-        (part.call, part.answer_bytes, part.skip, part.deadline) =
-            (None, 0, Skip::Nothing, cx.now + Duration::MAX);
+        (part.call, part.answer_bytes, part.skip, part.wait) =
+            (None, 0, Skip::Nothing, Wait::new(Duration::MAX.into(), cx.now));
         part.slices = Slices::default();
         self.canaries.insert(part.shard, serial);
         cx.wake(Task::Pull(serial));

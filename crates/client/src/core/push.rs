@@ -4,7 +4,6 @@ mod reroute;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use embedps_protocol::{Address, Answer, Decline, Refusal, ShardId, Time};
 
@@ -15,7 +14,7 @@ use super::window::{Ended, Part, Window};
 use super::writer::Writer;
 use super::{CallId, Output, Skip};
 use crate::plan::Payload;
-use crate::{Error, Outage, Outcome, PullPlan, PushPlan, PushReport};
+use crate::{Error, Outage, Outcome, PullPlan, PushPlan, PushReport, Wait};
 
 #[derive(Default)]
 pub(super) struct Pushes {
@@ -197,34 +196,47 @@ impl Pushes {
         self.windows.get_mut(&shard).into_iter().for_each(|window| window.handle_probe(cx, probe, result));
     }
 
-    /// A shard in whose line the gradients for the pull's tables wait, with its leader, if the pull should wait for them.
+    /// A shard in whose line the gradients for the pull's tables wait, if the pull should wait for them.
     /// Nothing waits while any shard is in trouble, so the pull finds that out in time.
-    pub(super) fn line_ahead(
-        &self,
-        cx: &Context,
-        call: CallId,
-        plan: &PullPlan,
-    ) -> Option<(ShardId, Address)> {
-        let may_wait = plan.waits_in_line
-            && !plan.is_lookup
+    pub(super) fn line_ahead(&self, cx: &Context, call: CallId, plan: &PullPlan) -> Option<ShardId> {
+        let may_wait = !plan.is_lookup
             && cx.crowd.is_large(&cx.limits)
             && plan.tables.iter().any(|table| self.lag.has(table.id));
-        let mut windows = self.windows.iter();
-        let line = may_wait
-            .then(|| windows.find_map(|(shard, it)| Some((*shard, it.long_line(cx, call)?.clone()))))?;
-        line.filter(|_| !self.windows.values().any(Window::is_troubled))
+        let (shard, _) =
+            may_wait.then(|| self.windows.iter().find(|(_, it)| it.has_long_line(cx, call)))??;
+        (!self.windows.values().any(Window::is_troubled)).then_some(*shard)
     }
 
-    pub(super) fn doubt_leaders(&self, cx: &mut Context, timeout: Duration) {
-        self.windows.values().for_each(|window| window.doubt_leader(cx, timeout));
+    /// Tells the wait of the progress that the slowest of the awaited shards has made. Each is given with its oldest push.
+    pub(super) fn watch(
+        &mut self,
+        cx: &mut Context,
+        wait: &mut Wait,
+        is_awaited: impl Fn(ShardId, CallId) -> bool,
+    ) {
+        if !wait.wants_news(cx.now) {
+            return;
+        }
+        let answers = Vec::from_iter(self.windows.values().filter_map(|window| window.last_answer(cx)));
+        let awaited = self
+            .windows
+            .iter_mut()
+            .filter(|(shard, it)| it.oldest().is_some_and(|call| is_awaited(**shard, call)));
+        let slowest =
+            awaited.map(|(_, window)| window.progress_at(cx, wait.question_period(), &answers)).min();
+        slowest.into_iter().for_each(|at| wait.note_progress(at));
     }
 
-    pub(super) fn awaits_turn(&self, cx: &Context) -> bool {
-        self.windows.values().any(|window| window.awaits_turn(cx))
-    }
-
-    pub(super) fn awaits_turn_at(&self, cx: &Context, shard: ShardId) -> bool {
-        cx.knows_live_leader(shard) && self.windows.get(&shard).is_some_and(|window| window.awaits_turn(cx))
+    pub(super) fn handle_barrier(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        attempt: Attempt,
+        result: Result<Answer, Decline>,
+    ) {
+        if let Some(window) = self.windows.get_mut(&shard) {
+            window.handle_barrier(now, attempt, result);
+        }
     }
 
     pub(super) fn unanswered(&self, cx: &Context, up_to: CallId) -> Vec<Outage> {

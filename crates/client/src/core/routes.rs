@@ -257,12 +257,6 @@ impl Context {
         Some(PathToLeader { leader, relay: Some(member) })
     }
 
-    /// Whether a node is taken for the shard's leader, and has neither denied that nor fallen silent.
-    pub(super) fn knows_live_leader(&self, shard: ShardId) -> bool {
-        let leader = self.routes.get(&shard).and_then(|route| route.leader.as_ref());
-        leader.is_some_and(|it| !self.nodes.is_silent(self.now, &it.node, self.leader_patience()))
-    }
-
     /// For how long a leader may ignore a probe before it is searched for. Among many clients, it is most likely just busy.
     pub(super) fn leader_patience(&self) -> Duration {
         self.limits.silence.max(self.crowd.turn(&self.limits))

@@ -11,6 +11,7 @@ mod answers;
 mod backpressure;
 mod flight;
 mod part;
+mod progress;
 mod send;
 
 use std::collections::VecDeque;
@@ -20,6 +21,7 @@ use embedps_protocol::{Op, Refusal, SessionId, ShardId, Time};
 
 use self::flight::Flight;
 pub(super) use self::part::{Ended, Part};
+use self::progress::{Answered, Progress};
 use super::CallId;
 use super::backoff::Backoff;
 use super::context::{Attempt, Context, Task, Topic};
@@ -53,6 +55,9 @@ pub(super) struct Window {
     limit: WindowLimit,
     /// Since when the oldest part has been the oldest.
     waiting_since: Time,
+    progress: Progress,
+    /// Of the last part to be answered.
+    answered: Answered,
     /// Whether the node has been probed during that wait, and how often followers were asked who leads.
     has_probed: bool,
     enquiries: u32,
@@ -88,6 +93,8 @@ impl Window {
             bytes: 0,
             limit: WindowLimit::default(),
             waiting_since: Time::default(),
+            progress: Progress::default(),
+            answered: Answered::default(),
             has_probed: false,
             enquiries: 0,
             lacks_leader: false,
@@ -183,6 +190,7 @@ impl Window {
         }
         (self.last_wait, self.enquiries, self.has_probed) = (cx.now - self.waiting_since, 0, false);
         (self.waiting_since, self.failures, self.busy_since) = (cx.now, 0, None);
+        self.progress = Progress::default();
         self.flight.iter_mut().for_each(|flight| flight.is_repeat = false);
         self.wait_anew(cx);
     }

@@ -28,8 +28,6 @@ pub struct PullPlan {
     pub(crate) is_lookup: bool,
     /// It is sent even if the client knows that its table is gone.
     pub(crate) is_probe: bool,
-    /// Its timeout does not end it while it waits in the line of a node that serves its shard. It may also wait for its client's pushes.
-    pub waits_in_line: bool,
 }
 
 impl PullPlan {
@@ -81,7 +79,7 @@ impl PullPlan {
         let parts = (0..).zip(keys).zip(answer_sizes).filter(|(_, answer_bytes)| *answer_bytes > 0);
         let parts =
             parts.map(|((shard, keys), answer_bytes)| (ShardId(shard), keys.into(), answer_bytes)).collect();
-        Ok(Self { tables, parts, layout, is_lookup, is_probe: false, waits_in_line: false })
+        Ok(Self { tables, parts, layout, is_lookup, is_probe: false })
     }
 
     pub(crate) fn routing(&self) -> &Routing {

@@ -20,8 +20,11 @@ impl Client {
         timeout: Duration,
     ) -> Result<(), Error> {
         let Some(plan) = self.driver().lock().core.plan_confirmation(hashes, given) else { return Ok(()) };
-        let outages =
-            self.driver().pull(&plan, Default::default(), Skip::Nothing, timeout).await?.take_outages();
+        let outages = self
+            .driver()
+            .pull(&plan, Default::default(), Skip::Nothing, timeout.into())
+            .await?
+            .take_outages();
         if outages.is_empty() { Ok(()) } else { Err(Error::Unavailable(outages)) }
     }
 }

@@ -24,11 +24,13 @@ use super::home::Home;
 use super::matrices::Destinations;
 use super::panics::{Unanswered, catch_panic, error_of};
 use super::{Config, Losses, link};
-use crate::{CallId, Core, Error, Outage, Output, Positions, PullPlan, Pulled, QuickMap, Skip, TableCall};
+use crate::{
+    CallId, Core, Error, Outage, Output, Patience, Positions, PullPlan, Pulled, QuickMap, Skip, TableCall,
+};
 
 /// A waiter looks again this often, because time alone can make a shard unavailable.
 const RECHECK: Duration = Duration::from_millis(50);
-/// After so long, shards that fail have been found unavailable, and a waiter looks a tenth as often.
+/// After so long, shards that fail have been found unavailable, and a waiter with a long timeout looks a tenth as often.
 const LONG_WAIT: Duration = Duration::from_secs(4);
 /// More connections than this are woken by a task of the runtime.
 const MAX_DIRECT_WAKES: usize = 16;
@@ -133,6 +135,10 @@ impl State {
         self.links.get(node).is_some_and(|link| link.has_answered)
     }
 
+    pub(super) fn is_connected(&self, node: &Address) -> bool {
+        self.links.get(node).is_some_and(|link| link.reached.is_some())
+    }
+
     /// Whether it has answered, or has named this cluster in a handshake.
     pub(super) fn has_met(&self, node: &Address, cluster: ClusterId) -> bool {
         let named = self.links.get(node).and_then(|link| link.reached.as_ref()?.cluster);
@@ -165,11 +171,11 @@ impl Driver {
         plan: &PullPlan,
         destinations: Destinations,
         skip: Skip,
-        timeout: Duration,
+        patience: Patience,
     ) -> impl Future<Output = Result<Pulled, Error>> + use<> {
         self.call(
             |sender| Waiter::Pull(sender, destinations),
-            |core, now| core.pull(now, plan, skip, timeout),
+            |core, now| core.pull(now, plan, skip, patience),
         )
         .answer()
     }
@@ -341,7 +347,11 @@ impl Driver {
             if let Some(result) = self.act(|state, now| check(state, now, left.is_zero()))? {
                 return result;
             }
-            let recheck = if started.elapsed() < LONG_WAIT { RECHECK } else { 10 * RECHECK };
+            let recheck = if started.elapsed() < LONG_WAIT {
+                RECHECK
+            } else {
+                (limit / 16).clamp(RECHECK, 10 * RECHECK)
+            };
             let _ = timeout(if left.is_zero() { recheck } else { left.min(recheck) }, changed).await;
         }
     }

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::Client;
 use super::unfinished::{Attempt, Intent, Sent};
-use crate::{Error, TableCall, resolve};
+use crate::{Error, Patience, TableCall, resolve};
 
 /// The table that a rename or a drop is for.
 #[derive(Clone, Copy)]
@@ -53,10 +53,10 @@ impl Client {
         &self,
         table: &Table,
         named: NamedSettings,
-        timeout: Duration,
+        patience: impl Into<Patience>,
     ) -> Result<Table, Error> {
-        let left = countdown(timeout);
-        self.settle(timeout).await?;
+        let left = patience.into().countdown();
+        self.settle(left()).await?;
         let present = |tables: &TableSet| {
             tables.in_place(table.id).cloned().ok_or_else(|| Error::of_missing(table, tables))
         };
@@ -66,7 +66,7 @@ impl Client {
             let edit = TableEdit::Alter(named.alteration(&now).into());
             Ok(Plan::Edit(now, edit))
         };
-        let altered = self.change(Intent::Alter(table.id, named.into()), true, choose, left()).await?;
+        let altered = self.change(Intent::Alter(table.id, named.into()), true, choose, left().span()).await?;
         present(&self.map().tables).map(|now| altered.unwrap_or(now))
     }
 

@@ -41,6 +41,6 @@ impl Home {
         config
             .addresses
             .extend(map.nodes.keys().filter(|node| !self.given.addresses.contains(node)).cloned());
-        Config { cluster: Some(map.cluster), waits_in_line: false, ..config }
+        Config { cluster: Some(map.cluster), ..config }
     }
 }

@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
 
 use embedps_net::Landing;
 use embedps_protocol::ShardId;
@@ -15,7 +14,7 @@ use embedps_table::batch::ABSENT;
 
 use super::Client;
 use crate::plan::row_bytes;
-use crate::{Error, GradientMatrix, Layout, PullPlan, PushPlan, Skip};
+use crate::{Error, GradientMatrix, Layout, Patience, PullPlan, PushPlan, Skip};
 
 /// With so many pushes unanswered, the next is copied. One shard that is stuck would hold on to each whole matrix.
 const MAX_BORROWING_PUSHES: u64 = 4;
@@ -70,10 +69,10 @@ impl Client {
     pub async unsafe fn pull_into(
         &self,
         mut matrices: Vec<RowMatrix<'_>>,
-        timeout: Duration,
+        patience: Patience,
     ) -> Result<(), Error> {
         // SAFETY: The caller promises the same.
-        unsafe { self.read_into(&mut matrices, false, timeout) }.await
+        unsafe { self.read_into(&mut matrices, false, patience) }.await
     }
 
     /// As [`Client::pull_into`], but an ID without a row gets zero bytes, which are zeros in every wire form.
@@ -84,10 +83,10 @@ impl Client {
     pub async unsafe fn lookup_into(
         &self,
         mut matrices: Vec<RowMatrix<'_>>,
-        timeout: Duration,
+        patience: Patience,
     ) -> Result<(), Error> {
         // SAFETY: The caller promises the same.
-        unsafe { self.read_into(&mut matrices, true, timeout) }.await?;
+        unsafe { self.read_into(&mut matrices, true, patience) }.await?;
         for RowMatrix { tables, out, .. } in matrices {
             let rows = out.chunks_exact_mut(tables.first().map_or(1, row_bytes));
             rows.filter(|row| row.starts_with(&ABSENT)).for_each(|row| row.fill(0));
@@ -101,15 +100,14 @@ impl Client {
         &self,
         matrices: &mut [RowMatrix<'_>],
         is_lookup: bool,
-        timeout: Duration,
+        patience: Patience,
     ) -> Result<(), Error> {
-        let started = Instant::now();
+        let left = patience.countdown();
         for like in
             matrices.chunk_by_mut(|one, next| one.layout.routing == next.layout.routing).collect::<Vec<_>>()
         {
             // SAFETY: The caller promises the same.
-            unsafe { self.read_like_into(like, is_lookup, timeout.saturating_sub(started.elapsed())) }
-                .await?;
+            unsafe { self.read_like_into(like, is_lookup, left()) }.await?;
         }
         Ok(())
     }
@@ -119,15 +117,13 @@ impl Client {
         &self,
         matrices: &mut [RowMatrix<'_>],
         is_lookup: bool,
-        timeout: Duration,
+        patience: Patience,
     ) -> Result<(), Error> {
-        let (started, driver) = (Instant::now(), self.driver());
-        let left = || timeout.saturating_sub(started.elapsed());
+        let (left, driver) = (patience.countdown(), self.driver());
         let tables = matrices.iter().flat_map(|it| it.tables).cloned().collect();
         let layout = Layout::join(&matrices[0].layout.routing, matrices.iter().map(|it| it.layout));
         let mut pieces = pieces_by_shard(matrices)?;
         let mut plan = PullPlan::laid_out(tables, layout, is_lookup)?;
-        plan.waits_in_line = self.waits_in_line;
         plan.follow_restores(&self.map().tables);
         let mut pulled = loop {
             // SAFETY: `open` takes the pieces back before they are used again, or their borrow ends.
@@ -139,7 +135,7 @@ impl Client {
                 DestinationsGuard(pieces.iter_mut().map(|(shard, pieces)| (*shard, room(pieces))).collect());
             match driver.pull(&plan, open.0.clone(), Skip::Nothing, left()).await {
                 Ok(pulled) => break pulled,
-                Err(error) => driver.follow_restores(&mut plan, error, Skip::Nothing, left()).await?,
+                Err(error) => driver.follow_restores(&mut plan, error, Skip::Nothing, left().span()).await?,
             }
         };
         if !pulled.outages.is_empty() {

@@ -21,6 +21,7 @@ mod seeds;
 #[cfg(test)]
 mod tests;
 mod unfinished;
+mod waits;
 mod wires;
 mod writers;
 
@@ -47,14 +48,12 @@ pub use self::matrices::RowMatrix;
 use self::panics::Unanswered;
 pub use self::panics::catch_panic;
 use crate::{
-    CallId, Edit, Error, Gradients, Keys, Limits, Outage, Outcome, Pace, PullPlan, PushPlan, PushReport,
-    Rows, Skip, Stats, TableCall,
+    CallId, Edit, Error, Gradients, Keys, Limits, Outage, Outcome, Pace, Patience, PullPlan, PushPlan,
+    PushReport, Rows, Skip, Stats, TableCall,
 };
 
 /// How long all seeds may say that they belong to no cluster: `embedps init` may be just reaching them.
 const INIT_GRACE: Duration = Duration::from_secs(1);
-/// See [`Config::waits_in_line`].
-const TIMEOUTS_IN_LINE: u32 = 4;
 /// How long `close` waits for sessions to end. One that stays open only takes up a little room.
 const GOODBYE: Duration = Duration::from_millis(250);
 /// How long a call waits for the catalog, if it can do without.
@@ -71,21 +70,12 @@ pub struct Config {
     pub credentials: Sources,
     /// The client's bounds and periods.
     pub limits: Limits,
-    /// For callers who have not chosen the timeout of [`Client::connect`]. It is then longer while a node takes calls and is slow to
-    /// answer, as when all the workers of a job start at once.
-    pub waits_in_line: bool,
 }
 
 impl Config {
     /// With the credentials that the environment names, and the default limits.
     pub fn new(addresses: Vec<Address>) -> Self {
-        Self {
-            addresses,
-            cluster: None,
-            credentials: Sources::from_env(),
-            limits: Limits::default(),
-            waits_in_line: false,
-        }
+        Self { addresses, cluster: None, credentials: Sources::from_env(), limits: Limits::default() }
     }
 }
 
@@ -101,8 +91,6 @@ pub struct Client {
     writer: Option<Arc<WriterTag>>,
     unfinished: Arc<unfinished::Unfinished>,
     has_heard_catalog: Arc<AtomicBool>,
-    /// See [`Client::waiting_in_line`].
-    waits_in_line: bool,
 }
 
 /// The driver's tasks keep the driver alive, so it takes another count to know when to stop them.
@@ -121,10 +109,10 @@ impl Drop for Owner {
 impl Client {
     /// Fetches the map. The client's tasks run on the runtime that this is awaited on.
     ///
-    /// Nodes that cannot be reached are tried until the timeout. A wrong secret or version fails at once, and so
+    /// Nodes that cannot be reached are tried until the timeout, and the first handshake is progress. A wrong secret or version fails at once, and so
     /// do addresses of two clusters. If that shows only later, every call fails from then on.
-    pub async fn connect(mut config: Config, timeout: Duration) -> Result<Self, Error> {
-        let (seeds, waits_in_line) = (config.addresses.clone(), config.waits_in_line);
+    pub async fn connect(mut config: Config, patience: impl Into<Patience>) -> Result<Self, Error> {
+        let (seeds, patience) = (config.addresses.clone(), patience.into());
         if seeds.is_empty() {
             return Err(Error::Invalid("no address was given".into()));
         }
@@ -141,19 +129,18 @@ impl Client {
                 writer: None,
                 unfinished: Arc::default(),
                 has_heard_catalog: Arc::default(),
-                waits_in_line: false,
             },
             Instant::now(),
         );
-        let mut is_in_line = false;
-        let check = |state: &mut State, _, is_late: bool| {
+        let (mut wait, mut has_met_seed) = (patience.begin(), false);
+        let check = |state: &mut State, now, _| {
             if state.core.map().is_some() {
                 return Some(Ok(()));
             }
-            let is_busy = |seed| state.link_failure(seed).is_none() && !state.has_heard(seed);
-            is_in_line |= is_late && waits_in_line && seeds.iter().any(is_busy);
-            let is_late =
-                is_late && !(is_in_line && started.elapsed() < timeout.saturating_mul(TIMEOUTS_IN_LINE));
+            if !has_met_seed && seeds.iter().any(|seed| state.is_connected(seed)) {
+                has_met_seed = true;
+                wait.note_progress(now);
+            }
             let (mut reasons, mut is_hopeless) = (Vec::new(), true);
             for seed in &seeds {
                 let decline = state.core.seed_declines().find(|(node, _)| *node == seed);
@@ -168,14 +155,14 @@ impl Client {
                 reasons.push(format!("{seed}: {reason}"));
                 is_hopeless &= is_final;
             }
-            (is_late || is_hopeless).then(|| Err(Error::Connect(reasons.join("; "))))
+            (now >= wait.ends_at() || is_hopeless).then(|| Err(Error::Connect(reasons.join("; "))))
         };
-        client.driver().wait_until(timeout, check).await?;
+        client.driver().wait_until(patience.span(), check).await?;
         if client.home().given().cluster.is_some() {
             return Ok(client);
         }
         let verdict = seeds::start(client.driver(), seeds, &client.map());
-        match tokio::time::timeout(timeout.saturating_sub(started.elapsed()), verdict).await {
+        match tokio::time::timeout(patience.after(started.elapsed()).span(), verdict).await {
             Ok(Ok(error)) => Err(Error::Connect(error.to_string())),
             _ => Ok(client),
         }
@@ -275,45 +262,57 @@ impl Client {
 
     /// Changes a table's learning rate, after waiting for this client's pushes so far. Its later ones get the new
     /// rate, and those of others do as soon as their shard has heard of it.
-    pub async fn set_rate(&self, table: &Table, rate: Rate, timeout: Duration) -> Result<Table, Error> {
-        let started = Instant::now();
-        self.settle(timeout).await?;
-        let call = TableCall::SetRate(table.clone(), rate);
-        Ok(self.ask_catalog(call, timeout.saturating_sub(started.elapsed())).await?.remove(0))
+    pub async fn set_rate(
+        &self,
+        table: &Table,
+        rate: Rate,
+        patience: impl Into<Patience>,
+    ) -> Result<Table, Error> {
+        let left = patience.into().countdown();
+        self.settle(left()).await?;
+        Ok(self.ask_catalog(TableCall::SetRate(table.clone(), rate), left().span()).await?.remove(0))
     }
 
     /// The rows of all the keys, at most 200 ms behind and with every push of this client that is saved.
-    pub async fn pull_many(&self, keys: &[Keys<'_>], timeout: Duration) -> Result<Rows, Error> {
-        self.prefetch(keys, Skip::Nothing, timeout)?.await
+    pub async fn pull_many(&self, keys: &[Keys<'_>], patience: impl Into<Patience>) -> Result<Rows, Error> {
+        self.prefetch(keys, Skip::Nothing, patience)?.await
     }
 
     /// Starts a pull. Unless `skip` is [`Skip::Nothing`], its rows may lack shards that are unavailable or late.
     ///
     /// A table that has been restored since it was opened is read as it now is.
-    pub fn prefetch(&self, keys: &[Keys], skip: Skip, timeout: Duration) -> Result<Prefetch, Error> {
-        Ok(self.start_pull(PullPlan::new(&self.map(), keys)?, skip, timeout))
+    pub fn prefetch(
+        &self,
+        keys: &[Keys],
+        skip: Skip,
+        patience: impl Into<Patience>,
+    ) -> Result<Prefetch, Error> {
+        Ok(Prefetch::start(self.driver().clone(), PullPlan::new(&self.map(), keys)?, skip, patience.into()))
     }
 
     /// As [`Client::prefetch`], for serving: an ID without a row gets zeros, and is not [found](Rows::found).
-    pub fn lookup_many(&self, keys: &[Keys], skip: Skip, timeout: Duration) -> Result<Prefetch, Error> {
-        Ok(self.start_pull(PullPlan::lookup(&self.map(), keys)?, skip, timeout))
-    }
-
-    fn start_pull(&self, mut plan: PullPlan, skip: Skip, timeout: Duration) -> Prefetch {
-        plan.waits_in_line = self.waits_in_line && skip == Skip::Nothing;
-        Prefetch::start(self.driver().clone(), plan, skip, timeout)
-    }
-
-    /// The same client, for callers who have not chosen their timeout. Overload then slows a pull and never fails it: it outlasts
-    /// the timeout for as long as it waits in the line of a node that serves its shard. One that may skip shards does not.
-    pub fn waiting_in_line(&self, waits_in_line: bool) -> Self {
-        Self { waits_in_line, ..self.clone() }
+    pub fn lookup_many(
+        &self,
+        keys: &[Keys],
+        skip: Skip,
+        patience: impl Into<Patience>,
+    ) -> Result<Prefetch, Error> {
+        Ok(Prefetch::start(
+            self.driver().clone(),
+            PullPlan::lookup(&self.map(), keys)?,
+            skip,
+            patience.into(),
+        ))
     }
 
     /// Copies the gradients and returns as soon as every shard's window has room. After an error nothing is sent.
-    pub async fn push_many(&self, gradients: &[Gradients<'_>], timeout: Duration) -> Result<Ack, Error> {
+    pub async fn push_many(
+        &self,
+        gradients: &[Gradients<'_>],
+        patience: impl Into<Patience>,
+    ) -> Result<Ack, Error> {
         let plan = PushPlan::new(&self.map(), gradients)?;
-        Ok(self.push(plan, Skip::Nothing, Skip::Nothing, timeout).await?.0)
+        Ok(self.push(plan, Skip::Nothing, Skip::Nothing, patience.into()).await?.0)
     }
 
     /// As [`PushPlan::edit`], with a large deletion packed.
@@ -330,28 +329,28 @@ impl Client {
         table: &Table,
         ids: &[u64],
         edit: Edit<'_>,
-        timeout: Duration,
+        patience: impl Into<Patience>,
     ) -> Result<Ack, Error> {
         let plan = self.plan_edit(table, ids, edit)?;
-        Ok(self.push(plan, Skip::Nothing, Skip::Nothing, timeout).await?.0)
+        Ok(self.push(plan, Skip::Nothing, Skip::Nothing, patience.into()).await?.0)
     }
 
     /// As [`Client::push_many`], but leaves out and names the shards that are unavailable or stay full.
     pub async fn push_available(
         &self,
         plan: PushPlan,
-        timeout: Duration,
+        patience: impl Into<Patience>,
     ) -> Result<(Ack, Vec<Outage>), Error> {
-        self.push(plan, Skip::Unavailable, Skip::Full, timeout).await
+        self.push(plan, Skip::Unavailable, Skip::Full, patience.into()).await
     }
 
     /// Waits for every push so far, and reports those that have failed.
     ///
     /// A failure is reported by the first `flush` or `close` to end, and by those that were waiting then. If the push
     /// was made [on behalf of](Client::on_behalf_of) a caller, that one's next reports it in any case.
-    pub async fn flush(&self, timeout: Duration) -> Result<(), Error> {
+    pub async fn flush(&self, patience: impl Into<Patience>) -> Result<(), Error> {
         let callers = self.begin_flush();
-        match self.settle(timeout).await {
+        match self.settle(patience).await {
             Err(late @ Error::Unavailable(_)) => Err(late),
             settled => self.driver().lock().report(&Callers::new(&callers)).and(settled),
         }
@@ -378,11 +377,11 @@ impl Client {
     }
 
     /// Flushes, and ends the sessions and connections. The client is closed even if that fails.
-    pub async fn close(&self, timeout: Duration) -> Result<(), Error> {
+    pub async fn close(&self, patience: impl Into<Patience>) -> Result<(), Error> {
         let callers = self.begin_flush();
         self.driver().lock().is_closing = true;
         // Whatever is still unanswered fails now.
-        let _ = self.settle(timeout).await;
+        let _ = self.settle(patience).await;
         self.driver().abandon();
         let _ = self
             .driver()
@@ -448,7 +447,7 @@ impl Client {
         plan: PushPlan,
         skip: Skip,
         skip_when_late: Skip,
-        timeout: Duration,
+        patience: Patience,
     ) -> Result<(Ack, Vec<Outage>), Error> {
         let mut plan = PushPlan { writer: self.writer.clone(), ..plan };
         let mut admit = |state: &mut State, now, is_late| {
@@ -467,36 +466,19 @@ impl Client {
             plan.tables.iter().for_each(|it| state.failures.note_origin(it));
             Ok((ack, skipped))
         };
-        // Since when a shard has held the push up without having a line. The timeout bounds that, whatever the other shards do.
-        let mut stranded_since = None;
-        let admit_if_open = |state: &mut State, now, is_late: bool| {
-            let is_stranded = stranded_since.is_some_and(|since| now - since >= timeout);
-            if is_late {
-                state.core.doubt_leaders(now, timeout);
+        let mut wait = patience.begin();
+        let admit_if_open = |state: &mut State, now, _| {
+            if state.is_closing {
+                return Some(Err(Error::Closed));
             }
-            // A crowd's turns take longer than a timeout. If each worker gave up and pulled on, little would be saved.
-            let is_late =
-                is_late && (skip_when_late != Skip::Nothing || is_stranded || !state.core.awaits_turn(now));
-            let result = if state.is_closing { Err(Error::Closed) } else { admit(state, now, is_late) };
-            if let Err(Error::Unavailable(full)) = &result {
-                stranded_since = (!state.core.awaits_turn_at(full)).then(|| stranded_since.unwrap_or(now));
-            }
-            Some(result).filter(|it| is_late || !matches!(it, Err(Error::Unavailable(_))))
-        };
-        self.driver().wait_until(timeout, admit_if_open).await
-    }
-
-    /// As [`Client::flush`], but leaves the failures to be reported later.
-    pub async fn settle(&self, timeout: Duration) -> Result<(), Error> {
-        let last = self.driver().lock().last_push;
-        let check = |state: &mut State, _, is_late: bool| {
-            let is_owed = state.waiters.range(..=last).any(|(_, waiter)| matches!(waiter, Waiter::Push(..)));
-            if is_owed {
-                is_late.then(|| Err(Error::Unavailable(state.core.unanswered(last))))
-            } else {
-                Some(Ok(()))
+            match admit(state, now, false) {
+                Err(Error::Unavailable(full)) => {
+                    let is_full = |shard, _| full.iter().any(|it| it.shard == shard);
+                    state.core.has_run_out(now, &mut wait, is_full).then(|| admit(state, now, true))
+                }
+                result => Some(result),
             }
         };
-        self.driver().wait_until(timeout, check).await
+        self.driver().wait_until(patience.span(), admit_if_open).await
     }
 }

@@ -32,7 +32,7 @@ impl Client {
             // One for each shard, since the first refusal ends a pull.
             let ask = |id: &u64| {
                 let plan = PullPlan::probe(&map, table, *id)?;
-                Ok(self.driver().pull(&plan, Destinations::new(), Skip::Nothing, left()))
+                Ok(self.driver().pull(&plan, Destinations::new(), Skip::Nothing, left().into()))
             };
             let mut outages = Vec::new();
             let (began, pulls) = (Instant::now(), ids.iter().map(ask).collect::<Result<Vec<_>, Error>>()?);

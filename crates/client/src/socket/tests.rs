@@ -37,7 +37,6 @@ async fn connect() -> Client {
         cluster: None,
         credentials: Sources::default(),
         limits: Limits { max_unacknowledged: 1, ..Limits::default() },
-        waits_in_line: false,
     };
     Client::connect(config, FOREVER).await.unwrap()
 }

@@ -11,7 +11,6 @@ use tokio::time::{Instant, sleep};
 
 use super::Client;
 use super::driver::{State, Waiter};
-use super::edits::countdown;
 use crate::{Keys, Skip, TableCall};
 
 /// A client that has heard nothing for so long has paused.
@@ -32,10 +31,10 @@ fn rounds(map: &WorkerMap, table: &Table) -> bool {
 }
 
 impl Client {
-    /// For a pull or a push of these tables that may follow a pause. Returns what is left of the timeout.
-    pub async fn renew_wires(&self, tables: &[&Table], timeout: Duration) -> Duration {
-        let (left, map) = (countdown(timeout), self.map());
-        let Some(table) = tables.iter().find(|table| rounds(&map, table)) else { return timeout };
+    /// For a pull or a push of these tables that may follow a pause.
+    pub async fn renew_wires(&self, tables: &[&Table], timeout: Duration) {
+        let map = self.map();
+        let Some(table) = tables.iter().find(|table| rounds(&map, table)) else { return };
         let patience = PATIENCE.min(timeout / 2);
         let from_shard = async {
             sleep(CATALOG_PATIENCE).await;
@@ -56,7 +55,6 @@ impl Client {
                 state.wires_call = Some(call);
             }
         });
-        left()
     }
 
     /// Whether [`Self::renew_wires`] is due. A client that awaits the answer to a push, or to that question, has not paused.

@@ -10,7 +10,7 @@ use super::driver::Waiter;
 use super::edits::countdown;
 use super::failures::Callers;
 use super::{Ack, Client};
-use crate::{Error, LogIndexes, Positions, PushPlan, Skip, TableCall, WriterCall};
+use crate::{Error, LogIndexes, Patience, Positions, PushPlan, Skip, TableCall, WriterCall};
 
 /// A caller that never waits for room would otherwise never get its first batch through.
 const MIN_JOIN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -36,32 +36,32 @@ impl Client {
         &self,
         plan: PushPlan,
         number: Option<u64>,
-        mut timeout: Duration,
+        patience: impl Into<Patience>,
     ) -> Result<Ack, Error> {
+        let mut patience = patience.into();
         let plan = match number {
             Some(number) => {
                 let unread = self.driver().lock().core.unread_tables(&plan.tables);
                 if !unread.is_empty() {
                     let started = Instant::now();
-                    self.ask_shards(WriterCall::Join(unread), timeout.max(MIN_JOIN_TIMEOUT)).await?;
-                    timeout = timeout.saturating_sub(started.elapsed());
+                    self.ask_shards(WriterCall::Join(unread), patience.span().max(MIN_JOIN_TIMEOUT)).await?;
+                    patience = patience.after(started.elapsed());
                 }
                 plan.numbered(number)
             }
             None => plan,
         };
-        Ok(self.push(plan, Skip::Nothing, Skip::Nothing, timeout).await?.0)
+        Ok(self.push(plan, Skip::Nothing, Skip::Nothing, patience).await?.0)
     }
 
     /// Waits for the pushes so far, and returns a batch below which every shard has all of this writer's, in all these
     /// tables. Their numbers may then begin again, and only others that made them are still told of their failed batches.
-    pub async fn resume(&self, tables: &[Table], timeout: Duration) -> Result<u64, Error> {
-        let (started, ids) = (Instant::now(), tables.iter().map(|table| table.id).collect::<Vec<_>>());
+    pub async fn resume(&self, tables: &[Table], patience: impl Into<Patience>) -> Result<u64, Error> {
+        let (left, ids) =
+            (patience.into().countdown(), tables.iter().map(|table| table.id).collect::<Vec<_>>());
         self.driver().lock().core.refuse_if_fenced()?;
-        self.settle(timeout).await?;
-        let positions = self
-            .ask_shards(WriterCall::Resume(ids.clone()), timeout.saturating_sub(started.elapsed()))
-            .await?;
+        self.settle(left()).await?;
+        let positions = self.ask_shards(WriterCall::Resume(ids.clone()), left().span()).await?;
         for (writer, own) in &positions {
             if let Some(table) = tables.iter().find(|it| own.get(&it.id) == Some(&Batch::UNKNOWN_POSITION)) {
                 return Err(Error::UnknownPosition { writer: writer.clone(), table: table.name.clone() });

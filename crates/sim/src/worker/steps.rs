@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use embedps_checker::oracle;
 use embedps_client::{
-    CallId, Error, Gradients, Keys, Outcome, PullPlan, Pulled, PushPlan, PushReport, Skip, TableCall,
+    CallId, Error, Gradients, Keys, Outcome, Patience, PullPlan, Pulled, PushPlan, PushReport, Skip,
+    TableCall,
 };
 use embedps_protocol::Refusal;
 use embedps_table::{Init, Optimizer, Rate, StateStorage, TableId, TableSpec};
@@ -138,14 +139,15 @@ impl World {
         keys.extend(scratch.map(|table| Keys { table, ids: &scratch_ids }));
         let scratch = scratch.map(|table| table.id);
         match PullPlan::new(worker.core.map().expect("a step waits for the map"), &keys) {
-            Ok(mut plan) => {
-                plan.waits_in_line = self.plan.workers_link.is_some();
+            Ok(plan) => {
                 let skip = if self.dice.chance(0.2) { Skip::Unavailable } else { Skip::Nothing };
                 let timeout = self.dice.pick(&[ms(500), ms(1000), ms(2000)]);
                 // A crowd's hedges are rationed, so a pull needs some seconds to get round a node that has stopped.
-                let timeout = if plan.waits_in_line { ms(5000) } else { timeout };
-                let skip = if plan.waits_in_line { Skip::Nothing } else { skip };
-                let call = worker.core.pull(worker.clock.read(self.now), &plan, skip, timeout);
+                let (skip, patience) = match self.plan.workers_link {
+                    Some(_) => (Skip::Nothing, Patience::WhileServing(ms(5000))),
+                    None => (skip, timeout.into()),
+                };
+                let call = worker.core.pull(worker.clock.read(self.now), &plan, skip, patience);
                 trace!("{call:?} pulls {oracle_ids:?}");
                 worker.pulls.insert(call, OpenPull { plan, began: self.now, oracle_rows, scratch });
             }

@@ -7,6 +7,7 @@ use embedps_protocol::codec::MAX_READ_REQUEST_BYTES;
 use embedps_protocol::{Address, Claims, HashRange, Op, ShardId, Time};
 use embedps_table::{Table, batch};
 
+use crate::Wait;
 use crate::core::budget::Retry;
 use crate::core::context::{Attempt, Context, Topic};
 use crate::core::slices::Slices;
@@ -47,9 +48,7 @@ pub(super) struct Part {
     /// Among equally quick nodes, all parts of a call take the same next.
     pub(super) rotation: usize,
     pub(super) started: Time,
-    pub(super) deadline: Time,
-    /// Its timeout, if that [begins anew](PullPlan::waits_in_line) with each notice.
-    pub(super) renewed_timeout: Option<Duration>,
+    pub(super) wait: Wait,
     /// Sent and not answered, oldest first.
     pub(super) copies: Vec<SentCopy>,
     pub(super) first_asked: Option<Address>,

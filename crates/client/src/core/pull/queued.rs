@@ -44,10 +44,9 @@ impl Pulls {
         } {
             part.forget_copy(cx, spare);
         }
-        if let Some(timeout) = part.renewed_timeout {
-            // If this node then stops, or declines, there is time to get into another's line.
-            part.deadline = part.deadline.max(cx.now + timeout).max(until + cx.longest_pause());
-        }
+        part.wait.note_progress(cx.now);
+        // If this node then stops, or declines, there is time to get into another's line.
+        part.wait.allow_until(until + cx.longest_pause());
         cx.wake(Task::Pull(serial));
     }
 }

@@ -111,24 +111,12 @@ fn a_push_that_waits_its_turn_in_a_crowd_costs_two_questions_and_the_next_ones_n
         }
         assert_eq!(asked_in, questions);
         let [push] = story.expect();
-        // Any answer shows that the leader runs, and so that the push waits in its line.
+        // Any answer shows that the leader runs.
         story.reply(&open, super::pushes::session(&open, 1));
-        assert!(story.push(&[0], Skip::Nothing).is_err() && story.core.awaits_turn(story.now));
+        assert!(story.push(&[0], Skip::Nothing).is_err());
         story.reply(&push, super::pushes::saved());
         story.push(&[0], Skip::Nothing).unwrap();
     }
-}
-
-#[test]
-fn a_shard_whose_busy_leader_is_gone_has_no_turns_to_wait_for() {
-    let (mut story, _) = Story::pushing(1, Limits::default());
-    story.clients = 3000;
-    let [push] = story.expect();
-    story.reply(&push, Err(Decline::Busy));
-    let shard = [story.core.cx.outage(ShardId(0))];
-    assert!(story.core.awaits_turn_at(&shard));
-    story.core.cx.route(ShardId(0)).leader = None;
-    assert!(!story.core.awaits_turn_at(&shard));
 }
 
 #[test]
@@ -143,18 +131,6 @@ fn a_crowd_rides_out_a_leaders_silence_with_its_whole_window() {
         story.wait_ms(5000);
     }
     assert!(story.push(&[0], Skip::Nothing).is_err());
-}
-
-#[test]
-fn a_push_outwaits_its_timeout_only_in_a_crowd_and_not_for_ever() {
-    let waited_s = [1, 3000].map(|clients| {
-        let mut overload = Overload::new();
-        overload.story.clients = clients;
-        let waits =
-            |_: &u32| (overload.run(1000, false), overload.story.core.awaits_turn(overload.story.now)).1;
-        (0..1000).take_while(waits).count()
-    });
-    assert!(waited_s[0] == 0 && (30..=120).contains(&waited_s[1]), "{waited_s:?}");
 }
 
 #[test]

@@ -236,10 +236,9 @@ fn behind_a_push(clients: u32) -> (Story, Sent) {
 
 fn pull_patiently(story: &mut Story, is_lookup: bool) -> CallId {
     let (map, keys) = (story.routes(), [Keys { table: &table(1, 1), ids: &[0] }]);
-    let mut plan =
-        if is_lookup { PullPlan::lookup(&map, &keys) } else { PullPlan::new(&map, &keys) }.unwrap();
-    plan.waits_in_line = true;
-    let call = story.core.pull(story.now, &plan, Skip::Nothing, Duration::from_secs(20));
+    let plan = if is_lookup { PullPlan::lookup(&map, &keys) } else { PullPlan::new(&map, &keys) }.unwrap();
+    let call =
+        story.core.pull(story.now, &plan, Skip::Nothing, Patience::WhileServing(Duration::from_secs(20)));
     story.settle();
     call
 }
@@ -253,7 +252,7 @@ fn only_a_crowds_patient_pull_waits_for_its_push_and_only_until_that_is_granted(
     }
     let (mut story, push) = behind_a_push(3000);
     pull_patiently(&mut story, false);
-    story.wait_ms(10_000);
+    story.save_for_others(10, 1);
     story.expect::<0>();
     story.reply(&push, Ok(Answer::Granted { credit_bytes: 0 }));
     let [push, pull] = story.expect();
@@ -270,14 +269,15 @@ fn only_a_crowds_patient_pull_waits_for_its_push_and_only_until_that_is_granted(
 }
 
 #[test]
-fn a_pull_is_held_only_while_the_leader_answers_and_can_be_cancelled() {
+fn a_pull_is_held_only_while_the_shard_makes_progress_and_can_be_cancelled() {
     let (mut story, _) = behind_a_push(3000);
     let [cancelled, kept] = [(); 2].map(|()| pull_patiently(&mut story, false));
     story.core.cancel(cancelled);
-    story.wait_ms(28_000);
+    story.save_for_others(28, 1);
     story.expect::<0>();
     story.running.clear();
     story.wait_ms(16_000);
+    story.sent.retain(|(_, it)| !matches!(it.op, Op::Barrier { .. }));
     story.expect::<1>();
     story.wait_ms(4000);
     assert!(matches!(story.ended[..], [Output::Pulled(call, _)] if call == kept));
@@ -287,18 +287,6 @@ fn a_pull_is_held_only_while_the_leader_answers_and_can_be_cancelled() {
     story.core.close(story.now);
     story.settle();
     assert!(story.ended.iter().any(|it| matches!(it, Output::Pulled(_, Err(Error::Closed)))));
-}
-
-#[test]
-fn a_push_outwaits_its_timeout_only_while_its_leader_answers() {
-    for is_hung in [false, true] {
-        let (mut story, _) = behind_a_push(3000);
-        story.running.retain(|_| !is_hung);
-        story.core.doubt_leaders(story.now, Duration::from_secs(3));
-        story.settle();
-        story.wait_ms(PERIOD_MS);
-        assert_eq!(story.core.awaits_turn(story.now), !is_hung);
-    }
 }
 
 #[test]
@@ -320,9 +308,8 @@ fn a_crowds_first_pull_is_neither_hedged_nor_timed_out_while_its_rows_keep_comin
     story.reply(&look, Ok(story.whole_map()));
     story.running.clear();
     let ids = story.ids(&Vec::from_iter(0..8));
-    let mut plan = PullPlan::new(&story.routes(), &[Keys { table: &table(1, 1), ids: &ids }]).unwrap();
-    plan.waits_in_line = true;
-    story.core.pull(story.now, &plan, Skip::Nothing, Duration::from_secs(30));
+    let plan = PullPlan::new(&story.routes(), &[Keys { table: &table(1, 1), ids: &ids }]).unwrap();
+    story.core.pull(story.now, &plan, Skip::Nothing, Patience::WhileServing(Duration::from_secs(30)));
     story.settle();
     for part in story.expect::<8>() {
         story.wait_ms(5000);

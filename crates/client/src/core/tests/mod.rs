@@ -7,6 +7,7 @@ mod detour;
 mod entry;
 mod in_place;
 mod many_faults;
+mod progress;
 mod pulls;
 mod pushes;
 mod queued;
@@ -69,6 +70,8 @@ struct Story {
     map: ClusterMap,
     clients: u32,
     maps_sent: usize,
+    /// What the leaders answer to barriers.
+    log_index: u64,
     /// All other requests, and all other outputs, since they were last taken.
     sent: Vec<Sent>,
     ended: Vec<Output>,
@@ -86,6 +89,7 @@ impl Story {
             map: cluster_map(shards),
             clients: 1,
             maps_sent: 0,
+            log_index: 0,
             sent: Vec::new(),
             ended: Vec::new(),
         };

@@ -6,11 +6,11 @@ fn queued(ms: u64) -> Result<Answer, Decline> {
     Ok(Answer::Queued { wait: Duration::from_millis(ms) })
 }
 
-fn pull(story: &mut Story, waits_in_line: bool, timeout_ms: u64) -> Sent {
+fn pull(story: &mut Story, is_default: bool, timeout_ms: u64) -> Sent {
     let ids = story.ids(&[0]);
-    let mut plan = PullPlan::new(&story.routes(), &[Keys { table: &table(1, 1), ids: &ids }]).unwrap();
-    plan.waits_in_line = waits_in_line;
-    story.core.pull(story.now, &plan, Skip::Nothing, Duration::from_millis(timeout_ms));
+    let plan = PullPlan::new(&story.routes(), &[Keys { table: &table(1, 1), ids: &ids }]).unwrap();
+    let patience = if is_default { Patience::WhileServing } else { Patience::Within };
+    story.core.pull(story.now, &plan, Skip::Nothing, patience(Duration::from_millis(timeout_ms)));
     story.settle();
     let [sent] = story.expect();
     sent
@@ -93,16 +93,30 @@ fn a_timeout_that_nobody_chose_begins_anew_with_each_notice() {
 
 #[test]
 fn it_ends_at_a_chosen_timeout_and_outlasts_another_only_while_it_is_in_line() {
-    for waits_in_line in [false, true] {
+    for is_default in [false, true] {
         let mut story = Story::new(1, Limits::default());
-        let first = pull(&mut story, waits_in_line, 1000);
+        let first = pull(&mut story, is_default, 1000);
         story.reply(&first, queued(5000));
         story.wait_ms(1001);
-        assert_eq!(story.ended.is_empty(), waits_in_line);
-        if !waits_in_line {
+        assert_eq!(story.ended.is_empty(), is_default);
+        if !is_default {
             assert_cancels(&story.take()[0], &first);
         }
         story.wait_ms(12_000);
         assert!(matches!(&story.ended[..], [Output::Pulled(_, Ok(pulled))] if pulled.outages.len() == 1));
+    }
+}
+
+#[test]
+fn a_full_line_renews_a_default_timeout_and_a_shard_that_is_behind_does_not() {
+    for decline in [Decline::Busy, Decline::Behind] {
+        let mut story = Story::new(1, Limits::default());
+        let first = pull(&mut story, true, 1000);
+        story.sent.push(first);
+        for _ in 0..500 {
+            story.take().iter().for_each(|sent| story.reply(sent, Err(decline.clone())));
+            story.wait_ms(10);
+        }
+        assert_eq!(story.ended.is_empty(), decline == Decline::Busy);
     }
 }

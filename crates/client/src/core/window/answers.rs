@@ -5,6 +5,7 @@ use std::time::Duration;
 use embedps_protocol::{Address, Answer, Decline, Refusal};
 
 use super::part::{Ended, Part};
+use super::progress::Answered;
 use super::{Offer, Session, Window};
 use crate::Outcome;
 use crate::core::context::{Attempt, Context, Task};
@@ -27,6 +28,7 @@ impl Window {
                     (self.offer, self.credit_bytes, self.busy_since) =
                         (Offer::Granted(parts), Some(credit_bytes as usize), None);
                     self.grant_wait = cx.now - self.waiting_since;
+                    self.progress.note_grant();
                     self.wait_anew(cx);
                 }
                 Ended::new()
@@ -43,6 +45,7 @@ impl Window {
                 self.credit_bytes = Some(credit_bytes as usize);
                 let (part, serial) = (self.take(cx, at), cx.serial());
                 cx.note_round_trip(cx.now - part.admitted);
+                self.answered = Answered { sent_at: part.sent.map_or(cx.now, |sent| sent.at), at: cx.now };
                 let first_sent = part.sent.map_or(0, |sent| sent.serial);
                 cx.route(self.shard).claims.acknowledged(claim, first_sent, serial);
                 vec![(part, Outcome::Saved { index: claim.claim.position.index })]
@@ -140,7 +143,7 @@ impl Window {
             if self.failures > 0 {
                 self.limit_credit(cx.limits.first_credit_bytes);
             }
-            self.failures += 1;
+            (self.failures, self.progress.is_put_off) = (self.failures + 1, false);
             self.new_attempt();
         }
         Ended::new()
@@ -152,7 +155,7 @@ impl Window {
         let ended = self.declined(cx, self.attempt);
         let since = self.parts[0].admitted.max(*self.busy_since.get_or_insert(cx.now));
         let pause = (cx.now - since).min(cx.longest_pause()).max(cx.crowd.period(&cx.limits));
-        self.credit_bytes = Some(0);
+        (self.credit_bytes, self.progress.is_put_off) = (Some(0), true);
         self.backoff.prolong_to(cx.jittered(pause));
         ended
     }

@@ -3,16 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use embedps_protocol::Address;
-
 use super::flight::Flight;
 use super::{Offer, Window};
 use crate::core::CallId;
 use crate::core::context::Context;
 use crate::core::lag::Calls;
-
-/// A push outwaits its timeout for at most so many [turns](crate::core::crowd::Crowd::turn), since a line may also stand still.
-const MAX_AWAITED_TURNS: u32 = 4;
 
 impl Window {
     /// Whether the window is at one of its fixed bounds. The size of the next part does not count, so a large one cannot starve.
@@ -60,31 +55,13 @@ impl Window {
             .filter(|it| !cx.nodes.is_silent(cx.now, it.way.first_stop(), cx.leader_patience()))
     }
 
-    /// See [`crate::core::Core::awaits_turn`].
-    pub(in crate::core) fn awaits_turn(&self, cx: &Context) -> bool {
-        let patience = cx.crowd.period(&cx.limits).max(cx.limits.outage);
-        let runs = |flight: &Flight| !cx.nodes.is_silent(cx.now, flight.way.first_stop(), patience);
-        (self.flight_in_reach(cx).is_some_and(runs) || self.busy_since.is_some())
-            && cx.now - self.waiting_since < cx.crowd.turn(&cx.limits) * MAX_AWAITED_TURNS
-    }
-
-    /// See [`crate::core::Core::doubt_leaders`].
-    pub(in crate::core) fn doubt_leader(&self, cx: &mut Context, timeout: Duration) {
-        if let Some(node) = self.flight.as_ref().map(|flight| flight.way.first_stop())
-            && cx.now - cx.nodes.heard_at(node).max(self.waiting_since) >= timeout
-            && !cx.nodes.is_doubted(node)
-        {
-            cx.probe(node, self.shard);
-        }
-    }
-
-    /// The node at which a part of an earlier call waits for a grant, if that wait or the last one has exceeded the target.
+    /// Whether a part of an earlier call waits for a grant at a node that runs, and that wait or the last one has exceeded the target.
     /// A slow transfer does not count, since a pull can use the other direction meanwhile.
-    pub(in crate::core) fn long_line(&self, cx: &Context, before: CallId) -> Option<&Address> {
+    pub(in crate::core) fn has_long_line(&self, cx: &Context, before: CallId) -> bool {
         let wait = if let Offer::Made(_) = self.offer { cx.now - self.waiting_since } else { Duration::ZERO };
-        let is_long = self.parts.get(self.in_flight).is_some_and(|it| it.call < before)
-            && wait.max(self.grant_wait) >= cx.limits.push_target;
-        Some(self.flight.as_ref().filter(|_| is_long && self.awaits_turn(cx))?.way.first_stop())
+        self.parts.get(self.in_flight).is_some_and(|it| it.call < before)
+            && wait.max(self.grant_wait) >= cx.limits.push_target
+            && self.flight_in_reach(cx).is_some()
     }
 
     /// Whether the window has parts that a node has declined, or for which no leader is known.

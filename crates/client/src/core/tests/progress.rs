@@ -1,0 +1,102 @@
+//! A given timeout ends a wait for pushes on time. A default one lasts while their shards make progress.
+
+use super::*;
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+const DEFAULT: Patience = Patience::WhileServing(TIMEOUT);
+/// In seconds. A wait that lasts so long counts as endless.
+const LONGEST_S: u64 = 300;
+
+impl Story {
+    /// For so many seconds the leaders answer barriers, and their logs grow by so many entries a second.
+    pub(super) fn save_for_others(&mut self, seconds: u64, entries: u64) {
+        for _ in 0..seconds {
+            self.wait_ms(1000);
+            self.log_index += entries;
+            let barriers =
+                Vec::from_iter(self.sent.extract_if(.., |(_, it)| matches!(it.op, Op::Barrier { .. })));
+            let saved = Answer::Saved { claim: claim(self.log_index), credit_bytes: 0 };
+            barriers.iter().for_each(|barrier| self.reply(barrier, Ok(saved.clone())));
+        }
+    }
+
+    /// The seconds until a wait for shard 0 runs out. `second` lets one pass.
+    fn seconds_waited(&mut self, patience: Patience, mut second: impl FnMut(&mut Self, u64)) -> u64 {
+        let mut wait = Wait::new(patience, self.now);
+        let goes_on = |nth: &u64| {
+            let has_run_out = self.core.has_run_out(self.now, &mut wait, |shard, _| shard.0 == 0);
+            self.settle();
+            second(self, *nth);
+            !has_run_out
+        };
+        (0..LONGEST_S).take_while(goes_on).count() as u64
+    }
+}
+
+/// The leader of shard 0 has a push, and this many clients.
+fn in_line(clients: u32) -> Story {
+    let (mut story, _) = Story::pushing(1, Limits::default());
+    story.clients = clients;
+    story
+}
+
+#[test]
+fn only_a_default_timeout_outlasts_a_line_that_moves_however_many_clients_there_are() {
+    for clients in [1, 3000] {
+        let waited = |patience, entries| {
+            in_line(clients).seconds_waited(patience, |it, _| it.save_for_others(1, entries))
+        };
+        assert_eq!([waited(TIMEOUT.into(), 1), waited(DEFAULT, 0), waited(DEFAULT, 1)], [20, 20, LONGEST_S]);
+    }
+}
+
+#[test]
+fn a_default_timeout_runs_from_the_shards_last_progress() {
+    let waited = in_line(3000).seconds_waited(DEFAULT, |it, nth| it.save_for_others(1, u64::from(nth < 100)));
+    assert!((115..=126).contains(&waited), "{waited} s");
+}
+
+#[test]
+fn a_shard_that_saves_for_others_is_waited_for_if_it_is_busy_and_not_if_it_declines_otherwise() {
+    let waited = [Decline::Busy, Decline::DiskTrouble].map(|decline| {
+        in_line(1).seconds_waited(DEFAULT, |story, _| {
+            let is_push = |(_, it): &mut Sent| matches!(it.op, Op::Push { .. } | Op::Offer { .. });
+            let pushes = Vec::from_iter(story.sent.extract_if(.., is_push));
+            pushes.iter().for_each(|push| story.reply(push, Err(decline.clone())));
+            story.save_for_others(1, 1);
+        })
+    });
+    assert_eq!(waited, [LONGEST_S, 20]);
+}
+
+#[test]
+fn a_wait_costs_no_question_for_a_quarter_of_its_timeout_and_then_one_in_each() {
+    let mut story = in_line(3000);
+    story.seconds_waited(DEFAULT, |it, nth| {
+        assert_eq!(
+            it.sent.iter().filter(|(_, it)| matches!(it.op, Op::Barrier { .. })).count() as u64,
+            nth / 5
+        );
+        it.wait_ms(1000);
+    });
+}
+
+#[test]
+fn the_answers_to_pushes_that_were_ahead_on_a_slow_link_are_progress_and_later_ones_are_not() {
+    let mut story = Story::new(2, Limits::default());
+    story.push(&[0, 1], Skip::Nothing).unwrap();
+    story.take().iter().for_each(|open| story.reply(open, super::pushes::session(open, 1)));
+    (0..3).for_each(|_| drop(story.push(&[1], Skip::Nothing).unwrap()));
+    let waited = story.seconds_waited(DEFAULT, |story, nth| {
+        if nth % 10 == 9 {
+            let at =
+                story.sent.iter().position(|(_, it)| matches!(it.op, Op::Push { shard: ShardId(1), .. }));
+            let push = story.sent.remove(at.unwrap());
+            story.reply(&push, super::pushes::saved());
+        } else if nth == 6 {
+            (0..2).for_each(|_| drop(story.push(&[1], Skip::Nothing).unwrap()));
+        }
+        story.wait_ms(1000);
+    });
+    assert_eq!(waited, 39 + 20, "four were ahead");
+}

@@ -1,0 +1,106 @@
+//! Tells a push that waits at a shard which makes progress from one that waits in vain.
+//!
+//! An answer to the oldest part is progress. But a turn among thousands of clients can take minutes, and a leader whose followers'
+//! disks hang answers probes all the same. So a call that has waited long has a barrier sent behind the push. It is progress if the
+//! barrier's index has grown since the last, while the leader has kept the push or has only said that it is busy.
+//!
+//! On a slow link the push may still lie behind those for the node's other shards, and the barrier with it. Until the barrier is
+//! answered, the answers to those earlier pushes are progress too.
+
+use std::time::Duration;
+
+use embedps_protocol::{Address, Answer, Decline, Op, Time};
+
+use super::Window;
+use crate::core::context::{Attempt, Context, Topic};
+
+/// What the client has learnt since the oldest part became the oldest.
+#[derive(Default)]
+pub(super) struct Progress {
+    seen_at: Time,
+    asked_at: Option<Time>,
+    /// Of the last barrier.
+    index: Option<u64>,
+    transit: Transit,
+    /// The last attempt has failed only because the leader was busy.
+    pub(super) is_put_off: bool,
+}
+
+/// Whether the leader has read what was sent for the oldest part.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Transit {
+    #[default]
+    Unknown,
+    AskedAt(Time),
+    Read,
+}
+
+/// When a part that has been answered was first sent, and when its answer came.
+#[derive(Clone, Copy, Default)]
+pub(in crate::core) struct Answered {
+    pub sent_at: Time,
+    pub at: Time,
+}
+
+impl Progress {
+    /// The part itself goes out only now.
+    pub(super) fn note_grant(&mut self) {
+        (self.transit, self.is_put_off) = (Transit::Unknown, false);
+    }
+}
+
+impl Window {
+    /// When the shard was last seen to make progress. It is asked once in a `period` while it shows none.
+    ///
+    /// `answers` has the [last answer](Self::last_answer) of each shard, with its leader.
+    pub(in crate::core) fn progress_at(
+        &mut self,
+        cx: &mut Context,
+        period: Duration,
+        answers: &[(Address, Answered)],
+    ) -> Time {
+        if let (Transit::AskedAt(asked_at), Some(flight)) = (self.progress.transit, &self.flight) {
+            let earlier =
+                answers.iter().filter(|(node, it)| it.sent_at <= asked_at && *node == flight.way.leader.node);
+            self.progress.seen_at = earlier.map(|(_, it)| it.at).fold(self.progress.seen_at, Time::max);
+        }
+        if cx.now - self.progress.asked_at.unwrap_or(self.waiting_since) >= period {
+            self.ask_for_progress(cx);
+        }
+        self.waiting_since.max(self.progress.seen_at)
+    }
+
+    pub(in crate::core) fn last_answer(&self, cx: &Context) -> Option<(Address, Answered)> {
+        Some((cx.routes.get(&self.shard)?.leader.as_ref()?.node.clone(), self.answered))
+    }
+
+    fn ask_for_progress(&mut self, cx: &mut Context) {
+        let put_off = self.progress.is_put_off.then(|| cx.way_to_leader(self.shard)).flatten();
+        let Some(way) = self.flight.as_ref().map(|flight| &flight.way).or(put_off.as_ref()) else { return };
+        cx.send_to_leader(way, Topic::Progress(self.shard), self.attempt, Op::Barrier { shard: self.shard });
+        self.progress.asked_at = Some(cx.now);
+        if self.progress.transit == Transit::Unknown {
+            self.progress.transit = Transit::AskedAt(cx.now);
+        }
+    }
+
+    pub(in crate::core) fn handle_barrier(
+        &mut self,
+        now: Time,
+        attempt: Attempt,
+        result: Result<Answer, Decline>,
+    ) {
+        let progress = &mut self.progress;
+        if progress.asked_at.is_none() {
+            return;
+        }
+        progress.transit = Transit::Read;
+        let Ok(Answer::Saved { claim, .. }) = result else { return };
+        let index = claim.claim.position.index;
+        if progress.index.is_some_and(|last| last < index) && (attempt == self.attempt || progress.is_put_off)
+        {
+            progress.seen_at = now;
+        }
+        progress.index = progress.index.max(Some(index));
+    }
+}

@@ -412,8 +412,9 @@ def test_rows_that_were_deleted_for_room_return_with_a_rollback_that_nobody_show
         server.forget_writer(writer)
     # Meanwhile the follower may have saved a record, which would show the rollback or drop the bookmark.
     # Put back the one that it leaves if it dies before that. Then only the missing seal shows the deletion.
-    (record,) = contents(destination, "_follow")
-    server.table("_follow").assign([record], np.float32([records[record]])).result(PATIENCE_S)
+    left = list(contents(destination, "_follow"))
+    assert len(left) == 2, "the record, and the note of its source"
+    server.table("_follow").assign(left, np.float32([records[it] for it in left])).result(PATIENCE_S)
     for node, disk in zip(lost, disks, strict=True):
         node.restore_disk(disk)
         node.power_off()

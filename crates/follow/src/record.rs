@@ -44,8 +44,6 @@ pub(crate) enum Note {
     Outgoing,
     /// It is never written, so deleting it only shows whether the follower is fenced.
     Unused = 2,
-    /// It holds the copy's [`Source`].
-    Source,
 }
 
 impl Note {
@@ -66,6 +64,11 @@ impl Source {
         Self { id: original.id, origin: original.origin }
     }
 
+    /// It lies with the table's first record, so that saving it needs no further shard of the destination.
+    pub(crate) fn note_id(table: &str, destination: &WorkerMap) -> u64 {
+        id_beside_first(table, &format!("{TABLE}/{table}"), |id| near(destination, id))
+    }
+
     /// A note has no use for a generation or a fingerprint, so it keeps the two numbers there.
     pub(crate) fn to_note(self, blank: Record) -> Record {
         Record { generation: self.origin.0, fingerprint: self.id.0, ..blank }
@@ -77,8 +80,8 @@ impl Source {
         cluster: ClusterId,
         name: &str,
     ) -> Result<Option<Self>, Error> {
-        let note =
-            read_records(destination, &[Note::Source.id(name)]).await?[0].filter(|it| it.source == cluster);
+        let note = read_records(destination, &[Self::note_id(name, &destination.map())]).await?[0]
+            .filter(|it| it.source == cluster);
         Ok(note.map(|it| Self { id: TableId(it.fingerprint), origin: TableId(it.generation) }))
     }
 }
@@ -107,15 +110,9 @@ impl Record {
     /// The seal's, and the one that it had before release 0.3.0. They are the same whatever the source. They lie with the first
     /// record, so that they need no further shard of the destination. But a split there would change the older one.
     pub(crate) fn seal_ids(table: &str, destination: &WorkerMap) -> [u64; 2] {
-        let (name, first) = (name_hash(table), Self::id(table, 0));
-        let find = |place: &dyn Fn(u64) -> u64| {
-            let (mut ids, home) =
-                ((0..=u32::MAX).rev().map(|unused_shard| mix(name ^ u64::from(unused_shard))), place(first));
-            ids.find(|id| place(*id) == home).expect("hashes are spread evenly")
-        };
         [
-            find(&|id| destination.hash_of(id) >> (u64::BITS - NEAR_BITS)),
-            find(&|id| destination.shard_of(id).0.into()),
+            id_beside_first(table, table, |id| near(destination, id)),
+            id_beside_first(table, table, |id| destination.shard_of(id).0.into()),
         ]
     }
 
@@ -151,6 +148,17 @@ impl Record {
         let bytes: Vec<_> = row.iter().flat_map(|float| (*float as u16).to_le_bytes()).collect();
         postcard::from_bytes::<Self>(&bytes).ok().filter(|record| record.generation != 0)
     }
+}
+
+/// One of the IDs of `key` that no shard uses, and that has the same place as the table's first record.
+fn id_beside_first(table: &str, key: &str, place: impl Fn(u64) -> u64) -> u64 {
+    let (key, home) = (name_hash(key), place(Record::id(table, 0)));
+    let mut ids = (0..=u32::MAX).rev().map(|unused_shard| mix(key ^ u64::from(unused_shard)));
+    ids.find(|id| place(*id) == home).expect("hashes are spread evenly")
+}
+
+fn near(destination: &WorkerMap, id: u64) -> u64 {
+    destination.hash_of(id) >> (u64::BITS - NEAR_BITS)
 }
 
 /// Tells a table from others of its name, and outlasts a restore over it. A whole ID would not fit in a record. Never 0.

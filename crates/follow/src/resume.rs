@@ -51,7 +51,7 @@ pub(crate) async fn resume(
     let records = client.create_table(record::TABLE, record::SPEC, PATIENCE).await?;
 
     let (source, seal_ids) = (ends.source.map(), Record::seal_ids(name, &client.map()));
-    let note_ids = [Note::Outgoing, Note::Source].map(|note| note.id(name));
+    let note_ids = [Note::Outgoing.id(name), Source::note_id(name, &client.map())];
     let ids = source.shard_ids().map(|shard| Record::id(name, shard.0));
     let ids = Vec::from_iter(ids.chain(seal_ids).chain(note_ids));
     let rows = client.pull_many(&[Keys { table: &records, ids: &ids }], PATIENCE).await?.to_vec(0);

@@ -450,6 +450,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3841: A huge deletion that was in doubt was applied in part](3841-a-huge-deletion-was-applied-in-part.md)
 - [3911: A worker could take the name of the unlisted writers](3911-a-worker-could-take-the-name-of-the-unlisted.md)
 - [3960: Deletions were refused during an upgrade](3960-deletions-were-refused-during-an-upgrade.md)
+- [5411: Ranks that forgot their writers' names together were blocked](5411-names-forgotten-together.md)
 - [5500: A scan that had raised then passed for complete](5500-a-failed-scan-passed-for-complete.md)
 - [5501: A pool's task hid a failed push](5501-a-pools-task-hid-a-failed-push.md)
 - [5502: With warnings as errors, a push raised after it was sent](5502-a-push-raised-after-it-was-sent.md)

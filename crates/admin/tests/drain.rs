@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use embedps_admin::{Admin, Error};
 use embedps_net::Credentials;
-use embedps_protocol::{Address, Answer, ClusterMap, MapUpdate, NodeInfo, NodeState, Op};
+use embedps_protocol::{Address, Answer, ClusterMap, Decline, MapUpdate, NodeInfo, NodeState, Op};
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
@@ -132,4 +132,21 @@ async fn a_drain_does_not_wait_for_a_node_that_has_no_map() {
 async fn a_drain_that_is_called_off_before_its_first_look_fails() {
     let error = drain_at_once(false, NodeState::Active, 500).await.unwrap_err();
     assert!(error.to_string().contains("called off"), "{error}");
+}
+
+#[tokio::test]
+async fn a_command_goes_on_through_the_map_once_the_node_that_it_was_given_has_left() {
+    let (listeners, names) = listen().await;
+    let (nodes, has_left) = (names.each_ref().map(String::as_str), Arc::new(AtomicBool::new(false)));
+    for (nth, listener) in listeners.into_iter().enumerate() {
+        let (map, has_left) = (Arc::new(fixtures::map(nodes)), has_left.clone());
+        tokio::spawn(scripted::serve(listener, move |_| match has_left.load(Ordering::Relaxed) {
+            true if nth == 0 => Err(Decline::NotHere),
+            _ => Ok(Answer::Map(MapUpdate::Whole(map.clone()))),
+        }));
+    }
+    let admin = Admin::new(vec![nodes[0].into()], Credentials::default());
+    admin.latest_map().await.unwrap();
+    has_left.store(true, Ordering::Relaxed);
+    admin.latest_map().await.unwrap();
 }

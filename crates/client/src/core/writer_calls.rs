@@ -308,7 +308,9 @@ impl WriterCalls {
             }
             WriterCall::TakeAside(_) => self.keys_aside.extend(call.holder.map(|key| (name, key))),
             WriterCall::Furthest(_) => return self.end(cx, id, Ok(round.pick(BTreeSet::pop_last))),
-            WriterCall::Forget(_) => _ = self.next_ids.insert(name, call.next_id),
+            // A shard ignores the request for an absent name if it has forgotten any other since the look. The next writer gets the
+            // highest ID that a shard has, and would be blocked if the catalog had recorded a higher one.
+            WriterCall::Forget(_) => _ = self.next_ids.insert(name, call.next_id.min(round.ids.highest)),
             WriterCall::List | WriterCall::Look(_) | WriterCall::Raise(_) => {}
         }
         self.end(cx, id, Ok(round.pick(BTreeSet::pop_first)));

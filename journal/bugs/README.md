@@ -266,6 +266,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3940: A split that waited for a node held up every `alter` of a lifetime](3940-a-waiting-split-held-up-alters.md)
 - [3941: A split never ends beside a very slow disk (open)](3941-a-split-never-ends-beside-a-very-slow-disk.md)
 - [5606: `status` reported an outage of shards that it could not reach (W126)](5606-status-took-unreached-for-broken.md)
+- [5612: A shard that ended its move while the catalog was down was lost to its workers](5612-a-shard-moved-out-of-sight.md)
 
 ## Overload and narrow links
 

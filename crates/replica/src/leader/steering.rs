@@ -2,7 +2,8 @@
 //!
 //! Members change one at a time. A new one is invited, added as a learner, and promoted once its copy is
 //! whole, durable and level with the leader. A replica that is lost is never refilled: it is removed, and
-//! its node is invited like any other. The steps keep the voters [spread](super::spread). None of this needs the catalog to be up.
+//! its node is invited like any other. The steps keep the voters [spread](super::spread). None of this needs the catalog to be up,
+//! except that workers find a shard only by the voters in the map. So a sound voter stays while those would be no majority without it.
 //!
 //! A voter whose node the catalog has given up, and that no other hears, is removed too, without waiting for a successor. As long
 //! as it is a voter, no other gets over a reboot (`trust/recovery.rs`). But the rest must first show that they can save an entry.
@@ -153,11 +154,19 @@ pub(crate) fn next_members(view: &View) -> Option<(Membership, &'static str)> {
         // The voters never fall more than one short, so their majority stays a majority of the full count.
         let spare = members.voters.len() + usize::from(lost(voter)) > target.len();
         let rest = without(voter);
-        if spare && rest.is_majority(|id| view.is_present(id)) {
+        let may_go = lost(voter) || !view.is_present(voter.id) || can_be_found(view, &rest);
+        if spare && may_go && rest.is_majority(|id| view.is_present(id)) {
             return Some((rest, "voter removed"));
         }
     }
     Some((promotion(view, |learner| view.is_level(learner.id))?, "learner promoted"))
+}
+
+/// Whether the map names the nodes of a majority of these voters.
+fn can_be_found(view: &View, members: &Membership) -> bool {
+    let listed = view.env.placement(view.shard()).map_or(&[][..], |it| &it.members.voters);
+    let is_listed = |voter: &&Member| listed.iter().any(|it| it.node == voter.node);
+    members.voters.iter().filter(is_listed).count() >= members.majority()
 }
 
 /// The members with one more voter, if a learner is ready and may vote now.

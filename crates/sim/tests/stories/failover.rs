@@ -143,6 +143,32 @@ fn shards_elect_leaders_while_the_catalog_is_down() {
 }
 
 #[test]
+fn a_shard_does_not_move_out_of_its_workers_sight_while_the_catalog_is_down() {
+    tell(
+        |plan| (plan.nodes, plan.settings.shards, plan.settings.replicas) = (6, 6, 1),
+        |world| {
+            let catalog = world.voters(ShardId::CATALOG);
+            let shard =
+                world.shards().into_iter().find(|it| !catalog.contains(&world.voters(*it)[0])).unwrap();
+            let old = world.voters(shard)[0];
+            let holders = |world: &World| {
+                Vec::from_iter(world.running().into_iter().filter(|it| world.replica(*it, shard).is_some()))
+            };
+            world.drain(old);
+            assert!(world.run_until(ms(20_000), |world| holders(world).len() == 2));
+            let bystanders = catalog.iter().filter(|it| !holders(world).contains(it));
+            let down = Vec::from_iter(bystanders.copied().take(2));
+            down.iter().for_each(|node| world.crash(*node));
+            world.run_for(ms(10_000));
+            assert!(world.replica(old, shard).is_some_and(|it| it.fresh), "no node in the map serves it");
+            world.await_service(&[shard]);
+            down.iter().for_each(|node| world.start(*node));
+            assert!(world.run_until(ms(30_000), |world| !world.voters(shard).contains(&old)));
+        },
+    );
+}
+
+#[test]
 fn a_leader_whose_disk_hangs_or_fills_gives_way() {
     for health in [DiskHealth::Hung, DiskHealth::Full] {
         tell(

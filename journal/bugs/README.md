@@ -458,6 +458,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5505: A busy cluster failed `flush`, `close`, `load`, restores and steps](5505-a-busy-cluster-failed-flushes-and-steps.md)
 - [5506: A push outwaited the timeout that its caller gave](5506-a-push-outwaited-its-timeout.md)
 - [5507: A signal's handler hung on the prefetch that it had interrupted](5507-a-signals-handler-hung-on-a-prefetch.md)
+- [5613: In a crowd, a push stayed at a second leader that hung](5613-a-push-stayed-at-a-second-leader.md)
 
 ## Changes to tables
 

@@ -61,6 +61,8 @@ pub(super) struct Window {
     /// Whether the node has been probed during that wait, and how often followers were asked who leads.
     has_probed: bool,
     enquiries: u32,
+    /// When it last heard of a new leader. The followers that it had asked have then had their say.
+    met_leader_at: Time,
     lacks_leader: bool,
     /// For how long the last part to be answered was the oldest.
     last_wait: Duration,
@@ -97,6 +99,7 @@ impl Window {
             answered: Answered::default(),
             has_probed: false,
             enquiries: 0,
+            met_leader_at: Time::default(),
             lacks_leader: false,
             last_wait: Duration::ZERO,
             grant_wait: Duration::ZERO,
@@ -172,6 +175,7 @@ impl Window {
     /// Ends a long backoff, since a new leader may have room. The old credit is void, because all clients turn to it at once.
     pub(super) fn meet_new_leader(&mut self, cx: &Context) {
         (self.busy_since, self.credit_bytes) = (None, None);
+        (self.enquiries, self.met_leader_at) = (0, cx.now);
         self.backoff.end_by(cx.now + cx.limits.max_backoff);
     }
 

@@ -53,6 +53,21 @@ fn the_heirs_to_all_shards_of_a_dead_node_are_found_as_soon_as_they_are_elected(
 }
 
 #[test]
+fn the_heir_to_a_second_leader_that_hangs_is_found_at_once() {
+    let (mut story, _) = behind_a_push(3000);
+    for (term, node) in [(2, "b"), (3, "c")] {
+        story.wait_ms(SLACK_MS);
+        let heir = LeaderHint { term, node: node.into() };
+        story.elect(0, &heir);
+        // A follower tells of one election for each question.
+        story.enquiries.clear();
+        story.running.retain(|it| *it != node);
+        story.leader = heir;
+        assert!(story.take().iter().any(|(to, _)| *to == node.into()), "the push is not sent to {node}");
+    }
+}
+
+#[test]
 fn heirs_that_do_not_say_so_are_found_in_one_period() {
     let took_ms = fail_over_ms(32, false, |_| true);
     assert!(took_ms <= PERIOD_MS + SLACK_MS, "{took_ms} ms");

@@ -88,7 +88,7 @@ impl Window {
     fn watch_for_election(&mut self, cx: &mut Context) -> Option<Time> {
         let (election, period) = (cx.limits.resend / 2, cx.crowd.period(&cx.limits));
         let is_usual = self.last_wait >= election;
-        let ask_at = self.waiting_since
+        let ask_at = self.waiting_since.max(self.met_leader_at)
             + match self.enquiries {
                 0 => election,
                 1 if !is_usual && cx.has_met_older_node && cx.crowd.is_large(&cx.limits) => {

@@ -11,6 +11,7 @@
 //! [unaltered settings](TableSpec::unaltered). Earlier programs and levels get definitions without those.
 //!
 //! Level 4 adds a table's [fence](Table::fence). Earlier workers get tables without it.
+//! It also adds [`Change::StagedBy`], which the catalog's log derives from a team's restore.
 
 use std::sync::Arc;
 

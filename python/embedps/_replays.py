@@ -4,7 +4,7 @@ Such rows have seen the batch's labels. Dense layers learn to trust that leak, a
 A short replay cannot be avoided, since a crash leaves the shards, and the ranks, at different positions.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 
 # journal/decisions/4380-restarts-go-on-from-the-rows.md has the damage for each length.
@@ -22,12 +22,15 @@ class Replays:
         self._needed_below = 0
         # The client's count of pulls at the last replay by hand.
         self._pulls = 0
+        # By the tables' names, what `resume` has last returned.
+        self._resumed: dict[str, int] = {}
         # Whether the last batch was new to the rows.
         self._is_past = False
 
-    def begin_again(self) -> None:
+    def begin_again(self, positions: dict[str, int]) -> None:
         """For a new reading of the positions. A replay that is under way goes on counting."""
         self._needed_below = 0
+        self._resumed |= positions
         if self._is_past:
             self._replayed.clear()
 
@@ -46,9 +49,13 @@ class Replays:
         finally:
             self._asked_for.remove(number)
 
-    def admit_by_hand(self, number: int, is_replay: bool, stats: Callable[[], dict[str, int]]) -> None:
-        """A batch for which no rows were pulled cannot have trained dense layers on them."""
+    def admit_by_hand(
+        self, number: int, tables: Iterable[str], is_replay: bool, stats: Callable[[], dict[str, int]]
+    ) -> None:
+        """A batch counts if rows were pulled for it, unless `resume` has said that some shard lacks it."""
         if is_replay:
+            if any(self._resumed.get(it, number + 1) <= number for it in tables):
+                return
             pulls, self._pulls = self._pulls, stats()["pulls"]
             if pulls == self._pulls:
                 return

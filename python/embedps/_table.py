@@ -504,7 +504,8 @@ def push(
     client, _ = connection.in_order(timeout)
     factors = [rate_factors[table.name] for table in gradients] if rate_factors else []
     if (number := as_batch(batch)) is not None and (trained := [it for it, ids, _ in batches if len(ids)]):
-        connection.replays.admit_by_hand(number, client.is_replay(trained, number), client.stats)
+        names = (table.name for table in gradients)
+        connection.replays.admit_by_hand(number, names, client.is_replay(trained, number), client.stats)
 
     def on_huge() -> None:
         for table, (_, keys, values) in zip(gradients, batches, strict=True):

@@ -87,6 +87,30 @@ def test_a_table_that_is_unfrozen_in_a_run_resumes_goes_back_and_forks(life, nam
         experiment.assert_rows([3], "b")
 
 
+def test_a_batch_that_an_unfrozen_table_lacks_is_owed_over_two_restarts(life):
+    with life() as job:
+        train_with_warm_up(job, 5)
+        job.stall()
+        job.train(5, 6, keys="a")
+    for end in 0, 7:
+        with life() as job:
+            assert train_with_warm_up(job, end) == 5
+            job.assert_rows(range(3, end or 5), "b")
+
+
+def test_a_frozen_table_that_is_saved_comes_back_after_all_were_dropped(life, client, name):
+    tables = [f"{name}a", f"{name}b"]
+    for nth in range(3):
+        with life(None, tables=tables) as job:
+            job.model.rows["b"].requires_grad_(False)
+            if nth == 0:
+                job.tables["b"].load(np.ones((1, 1)))
+            job.train(job.checkpoints.resume(), 1, keys="a")
+            assert [it.pull([0]).item() for it in job.tables.values()] == [1, 1]
+        for table in tables if nth == 0 else ():
+            client.drop_table(table)
+
+
 def unfreeze_on_two(rank, address, name, path):
     with embedps.connect(address, PATIENCE_S, writer=f"{name}-{rank}") as client:
         job = Job(client, name, path)

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -27,7 +28,11 @@ def test_any_flipped_bit_of_the_record_is_refused(life, tmp_path):
         (file,), saved = tmp_path.glob("history-*"), set(tmp_path.iterdir())
         sound = file.read_bytes()
         for place in np.random.choice(len(sound), 50, replace=False):
-            file.write_bytes(sound[:place] + bytes([sound[place] ^ 1]) + sound[place + 1 :])
+            file.write_bytes(damaged := sound[:place] + bytes([sound[place] ^ 1]) + sound[place + 1 :])
+            # The last digit of a time may make no difference.
+            with suppress(ValueError):
+                if json.loads(damaged) == json.loads(sound):
+                    continue
             with pytest.raises(embedps.SnapshotError, match="is damaged"):
                 job.checkpoints.resume()
         assert set(tmp_path.iterdir()) == saved

@@ -145,3 +145,15 @@ def test_a_long_replay_by_hand_raises_if_it_reads_the_rows(cluster, name, pulls)
     train(True)
     with pytest.raises(ValueError, match="seen its labels") if pulls else nullcontext():
         train(False)
+
+
+def test_a_replay_by_hand_from_the_position_has_no_limit(cluster, name):
+    for has_both in False, True:
+        with embedps.connect(cluster.address, writer=name) as client:
+            tables = [client.table(name + it, 1) for it in "ab"]
+            for step in range(client.resume(*tables), ALLOWED + 1):
+                gradient = [7], np.ones((1, 1), np.float32)
+                client.pull_many(dict.fromkeys(tables, (7,)))
+                client.push_many(dict.fromkeys(tables[: 1 + has_both], gradient), batch=step)
+            client.flush()
+            assert tables[0].pull([7]).item() == -ALLOWED - 1

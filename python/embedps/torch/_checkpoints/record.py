@@ -97,6 +97,8 @@ class Record:
     log_indexes: list[list[int]] = field(default_factory=list)
     # By name, those of its tables and of its offsets. A restore or a swap changes them.
     table_ids: dict[str, str] = field(default_factory=dict)
+    # Likewise for the tables that it saves and does not train.
+    other_ids: dict[str, str] = field(default_factory=dict)
     # The tables that it has begun to push to since, each with the first batch of each writer that has.
     late: dict[str, dict[str, int]] = field(default_factory=dict)
     # The tables that any run has begun to push to in that way, has trained, and has looked up.

@@ -662,6 +662,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5131: `save` could stay refused after a replay](5131-a-save-stayed-refused-after-a-replay.md)
 - [5132: A job with `offsets` went back after any `recover` or restore](5132-offsets-went-back-needlessly.md)
 - [5133: A long replay by hand damaged the dense layers in silence](5133-a-long-replay-by-hand.md)
+- [5803: Rows that were frozen after the forward pass got that gradient](5803-rows-frozen-after-the-forward-pass.md)
+- [5804: From 1,024 IDs on, a NaN weight of padding made the bag NaN](5804-padding-was-multiplied-by-its-weight.md)
 
 ## Snapshots, restores and imports
 
@@ -798,6 +800,9 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3520: The error of a real bad sector ended the whole node](3520-a-bad-sector-ended-the-node.md)
 - [3700: A log that nobody read stopped the cluster](3700-an-unread-log-stopped-the-cluster.md)
 - [5607: No alert fired for disks that were too small, and a critical one fired for a node that was cut off (O102, O103)](5607-alerts-missed-disks-and-blamed-a-cut.md)
+- [5800: On Ray, a relative `data` put the rows into the cache of the job's code](5800-ray-kept-rows-in-its-code-cache.md)
+- [5801: On Ray, a machine with an earlier cluster's folder was given to the workers](5801-ray-listed-an-earlier-clusters-node.md)
+- [5802: On Ray, the end of a job dropped its workers' last pushes in silence](5802-ray-workers-lost-their-last-pushes.md)
 
 ## Tests and the simulator
 

@@ -22,6 +22,11 @@ def current() -> list[_native.Caller]:
     return [_callers.setdefault(thread, _native.Caller()) for thread in threads()]
 
 
+def has_others() -> bool:
+    """Whether another thread that still runs has used a client."""
+    return any(it is not threading.current_thread() and it.is_alive() for it in list(_callers))
+
+
 @contextmanager
 def on_behalf_of(others: Collection[Thread]) -> Iterator[None]:
     outer, _this_thread.works_for = getattr(_this_thread, "works_for", None), others

@@ -13,7 +13,7 @@ from functools import partial
 from threading import Thread, current_thread
 from typing import Any
 
-from embedps import _callers, _ending, _executors, _exit_code, _native
+from embedps import _callers, _ending, _executors, _exit_code, _native, _ray_tasks
 from embedps._arguments import DEFAULT_TIMEOUT_S
 from embedps._background import Background, still_unsent
 from embedps._batches import Batches
@@ -210,6 +210,7 @@ class Connection:
         _exit_code.cover_os_exit()
         _connections.add(weakref.ref(self, _connections.discard))
         _executors.after_each_task(_flush_all_unattended)
+        _ray_tasks.after_each(_flush_all_unattended, _settle_all_unattended)
         # Threads may race to connect. No lock settles that, because a child could inherit it locked.
         return self._by_process.setdefault(_native.this_process(), own)
 
@@ -225,6 +226,22 @@ def _flush_all_unattended() -> None:
         try:
             connection.native.dismiss_seen()
             connection.flush(DEFAULT_TIMEOUT_S)
+        except Exception as error:
+            _exit_code.fail(_exit_code.lost(error))
+
+
+def _settle_all_unattended() -> None:
+    """For a process that goes on. It keeps its unanswered pushes, and other threads keep their failures."""
+    for connection in _open_here():
+        try:
+            connection.settle(DEFAULT_TIMEOUT_S)
+            if _callers.has_others():
+                connection.raise_late()
+            else:
+                connection.native.dismiss_seen()
+                connection.flush(DEFAULT_TIMEOUT_S)
+        except ShardUnavailable as error:
+            _exit_code.warn(f"pushes are still unsaved, and are lost if this process ends: {error}")
         except Exception as error:
             _exit_code.fail(_exit_code.lost(error))
 

@@ -98,7 +98,7 @@ class ClosedTooSoon(ShardUnavailable, PushError):
 
 
 class PushUnconfirmed(RuntimeError):
-    """In a daemonic process, or in a task of a `ProcessPoolExecutor`, a push has failed or timed out.
+    """In a daemonic process, or a task of a `ProcessPoolExecutor` or of Ray, a push has failed or timed out.
 
     It is no `Error`, since the push was sent and must not be repeated. Its message says what happened.
     """

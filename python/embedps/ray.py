@@ -7,7 +7,8 @@ Replication does the rest.
 Another actor reserves the node's CPUs, so a node with data never waits for those that tasks have taken.
 
 Jobs may share a port and a secret, and a new node joins whatever cluster it is told of. So neither a node nor
-a worker is given an address before its actor has claimed it.
+a worker is given an address before its actor has claimed it. A machine may also bring the folder of an
+earlier cluster, so the address of a later node is held back until that node has said which cluster it is of.
 """
 
 import atexit
@@ -22,6 +23,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Iterable, Sequence
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -54,6 +56,10 @@ _FAILING_ENDS, _FAILING_PERIOD_S = 3, 60.0
 # these entries tell its folder from anybody else's.
 _FOLDER_NAME, _IP_FOLDER_NAME = re.compile(r".+-\d+"), re.compile(r"(\d+(\.\d+){3}|\[.+\])-\d+")
 _SIGNS_OF_A_NODE = ("identity",), ("lock", "log")
+
+# Where Ray unpacks a job's code, under a name that changes with the code and with Ray's session.
+_CODE_CACHE = "runtime_resources"
+_NO_CLUSTER = "belongs to no cluster"
 
 _log = logging.getLogger(__name__)
 
@@ -137,15 +143,29 @@ def _is_of_a_node(folder: Path) -> bool:
     return has_signs and bool(_FOLDER_NAME.fullmatch(folder.name))
 
 
+def _check_folders(data: str, serve_arguments: Sequence[str]) -> None:
+    """Ray chooses the working folder of its actors, and of a submitted job's driver too."""
+    words = [word for argument in serve_arguments for word in str(argument).split("=", 1)]
+    for folder in map(Path, [data, *(value for option, value in pairwise(words) if option == "--data")]):
+        if not folder.is_absolute() or _CODE_CACHE in folder.parts:
+            raise ValueError(
+                f"the data folder {str(folder)!r} could end up among Ray's temporary files, where a later "
+                "start would not find it. Give an absolute path outside them, such as /mnt/local/embedps"
+            )
+
+
 class Cluster:
     """Made by `start`. It ends with `stop`, a `with` block, or the process that made it."""
 
     def __init__(self, nodes: int | None, data: str, port: int, cpus: int, arguments: Sequence[str]) -> None:
+        _check_folders(data, arguments)
         self._data, self._port, self._cpus, self._arguments = data, port, cpus, list(arguments)
         self._environment = {name: value for name, value in os.environ.items() if name.startswith("EMBEDPS_")}
         if self._environment.get("EMBEDPS_TOKEN_FILE"):
             # A node refuses to have both, and its machine may have the other set.
             self._environment.setdefault("EMBEDPS_TOKEN", "")
+        # Ray's IDs of the machines that have turned out to have the folder of another cluster.
+        self._foreign: set[str] = set()
         found = sum(machine.cpus >= cpus for machine in self._machines().values())
         self._size = found if nodes is None else nodes
         if not 1 <= self._size <= found:
@@ -154,6 +174,9 @@ class Cluster:
         self._servers: dict[str, tuple[_Machine, Any]] = {}
         # Those of them that were this job's when their actors last answered.
         self._claimed: set[str] = set()
+        # Those of them that may have the folder of another cluster.
+        self._unproven: set[str] = set()
+        self._cluster_id: str | None = None
         self._reservations: dict[str, Any] = {}
         self._ends_s: dict[str, deque[float]] = {}
         # By Ray's node ID: the call that lists the machine's folders, or None once it has been answered.
@@ -168,7 +191,7 @@ class Cluster:
         return ",".join(self._own_addresses())
 
     def _own_addresses(self) -> list[str]:
-        return [address for address in self._servers if address in self._claimed]
+        return [it for it in self._servers if it in self._claimed and it not in self._unproven]
 
     def stop(self) -> None:
         """Waits for this process's pushes, and stops the nodes. Their data stays for another `start`."""
@@ -201,7 +224,7 @@ class Cluster:
         """By address, and so one for each IP address even where several Ray nodes share it."""
         machines = {}
         for node in sorted(ray.nodes(), key=lambda node: (node["NodeManagerAddress"], _cpus_of(node))):
-            if node["Alive"]:
+            if node["Alive"] and node["NodeID"] not in self._foreign:
                 host = node["NodeManagerAddress"]
                 address = f"[{host}]:{self._port}" if ":" in host else f"{host}:{self._port}"
                 zone = node.get("Labels", {}).get(_ZONE_LABEL, "")
@@ -260,6 +283,7 @@ class Cluster:
 
     def _place(self, machines: dict[str, _Machine]) -> None:
         server = ray.remote(_Server)
+        self._unproven |= machines.keys()
         self._servers = self._servers | {
             address: (
                 it,
@@ -341,7 +365,16 @@ class Cluster:
         for address in confirmed:
             machine, actor = self._servers[address]
             folder = self._folder(address)
-            arguments = ["--listen", address, "--join", join, "--data", folder, "--zone", machine.zone]
+            arguments = [
+                "--listen",
+                address,
+                "--join",
+                join or address,
+                "--data",
+                folder,
+                "--zone",
+                machine.zone,
+            ]
             arguments += ["--threads", str(self._cpus), *self._arguments]
             calls[actor.keep_running.remote(arguments, self._environment)] = address
         for address, code in _answers(calls, timeout_s).items():
@@ -355,6 +388,24 @@ class Cluster:
             actor.is_listening.remote(self._port): address for address, (_, actor) in self._servers.items()
         }
         return {address for address, listens in _answers(calls, _CALL_TIMEOUT_S).items() if listens}
+
+    def _vet(self) -> None:
+        """Lists each later node that is of this cluster or of none yet, and stops those of another."""
+        if self._cluster_id is None or self._unproven.isdisjoint(self._servers):
+            return
+        for address in self._listening() & self._unproven:
+            status, said = _status(address)
+            if status["cluster"] == self._cluster_id if status else _NO_CLUSTER in said:
+                self._unproven.discard(address)
+            elif status:
+                _log.warning("%s holds another cluster's data, and gets no node", self._folder(address))
+                machine, actor = self._servers[address]
+                # The next round releases its CPUs.
+                self._servers = {other: it for other, it in self._servers.items() if other != address}
+                self._foreign.add(machine.node_id)
+                self._claimed.discard(address)
+                # Ray ends the actor after this last call.
+                actor.stop.remote()
 
     def _refuse_another_jobs(self, status: dict[str, Any]) -> None:
         up = {node["address"] for node in status["nodes"] if node["up"]}
@@ -377,6 +428,7 @@ class Cluster:
             try:
                 self._fill_up()
                 self._tend()
+                self._vet()
             except RayError as error:
                 _log.warning("cannot watch the embedps nodes just now: %s", error)
 
@@ -413,23 +465,48 @@ class Cluster:
                 raise Error(f"only {len(self._servers)} of {self._size} machines have {self._cpus} CPUs free")
             self._stopping.wait(_WATCH_PERIOD_S)
             self._fill_up()
+        if is_new:
+            self._unproven.clear()
         self._launch()
         if is_new:
             self._await_new_nodes()
         self._watcher.start()
         if is_new:
-            done = _run("init", "--address", self.address, "--nodes", str(len(self._servers)), *arguments)
+            own = self._own_addresses()
+            done = _run("init", "--address", ",".join(own), "--nodes", str(len(own)), *arguments)
             if done.returncode != 0:
                 raise Error(
                     f"cannot start the cluster; the nodes' own errors are in Ray's logs\n{done.stderr}"
                 )
+            status, said = _status(self.address)
+            if status is None:
+                raise Error(f"the new cluster does not answer; start it again without create=True\n{said}")
             # A cluster takes in a new node at an address that it once had.
-            if (done := _run("status", "--json", "--address", self.address)).returncode == 0:
-                self._refuse_another_jobs(json.loads(done.stdout))
+            self._refuse_another_jobs(status)
+            self._cluster_id = status["cluster"]
+
+    def _are_of_one_cluster(self, holders: Iterable[str], status: dict[str, Any]) -> bool:
+        """False while one that the cluster does not know has yet to answer. Raises if it is of another."""
+        strangers = set(holders) - {node["address"] for node in status["nodes"]}
+        # A node ends at once if most of the others are of another cluster.
+        others = strangers & self._ended(_FAILING_ENDS)
+        for address in strangers & self._listening() if strangers else ():
+            theirs, said = _status(address)
+            if theirs["cluster"] == status["cluster"] if theirs else _NO_CLUSTER in said:
+                strangers.remove(address)
+            elif theirs:
+                others.add(address)
+        if others := others & strangers:
+            raise Error(
+                f"{self._data} holds the data of a cluster, and on {', '.join(sorted(others))} data that is "
+                "not known to be of the same one. Move away the folders of the cluster that you do not want"
+            )
+        return not strangers
 
     def _resume(self, holders: dict[str, _Machine]) -> bool:
         """Starts the nodes that have data. Returns false if all they have is left from before any `init`."""
         self._place(holders)
+        self._unproven.clear()
         self._launch()
         deadline, unused, said = time.monotonic() + _START_TIMEOUT_S, set[str](), ""
         while unused != holders.keys():
@@ -437,13 +514,14 @@ class Cluster:
             if unused | failing == holders.keys():
                 raise Error(_did_not_start(failing))
             for address in self._listening() - unused:
-                done = _run("status", "--json", "--address", address)
-                said = done.stderr
-                if "belongs to no cluster" in said:
+                status, said = _status(address)
+                if _NO_CLUSTER in said:
                     unused.add(address)
-                elif done.returncode == 0:
-                    status = json.loads(done.stdout)
+                elif status:
                     self._refuse_another_jobs(status)
+                    if not self._are_of_one_cluster(holders, status):
+                        break
+                    self._cluster_id = status["cluster"]
                     groups = [*status["shards"], status["catalog"]]
                     if all(2 * len(group["missing"]) < len(group["replicas"]) for group in groups):
                         return True
@@ -489,6 +567,12 @@ def _run(*arguments: str) -> "subprocess.CompletedProcess[str]":
     return subprocess.run([sys.executable, "-m", "embedps", *arguments], capture_output=True, text=True)
 
 
+def _status(address: str) -> tuple[dict[str, Any] | None, str]:
+    """The cluster's status, if it gives one, and the command's errors."""
+    done = _run("status", "--json", "--address", address)
+    return json.loads(done.stdout) if done.returncode == 0 else None, done.stderr
+
+
 def start(
     data: str,
     *,
@@ -501,14 +585,14 @@ def start(
 ) -> Cluster:
     """Starts a cluster from its data, or creates one, on the Ray cluster that `ray.init` has connected to.
 
-    Every machine that holds data gets a node, even beyond `nodes`, and even if it comes into Ray later.
+    Every machine with its data gets a node, even beyond `nodes`, and even if it comes into Ray later.
 
     The nodes get this process's `EMBEDPS_*` variables, and Ray carries those unencrypted. With
     `EMBEDPS_TOKEN_FILE` it carries only the path, and each node reads the secret on its own machine.
     Zones are those that Ray knows.
 
     Args:
-        data: A folder on each machine's own disk.
+        data: The absolute path of a folder on each machine's own disk.
         create: Forms a new, empty cluster. Pass it the first time only: machines that are away from Ray
             cannot be asked whether they hold data.
         nodes: How many machines to use; by default all that have `cpus`. The others are spares.
@@ -518,9 +602,10 @@ def start(
         init_arguments: Added to `embedps init`, such as `["--shards", "64"]`.
 
     Raises:
+        ValueError: `data` is not absolute, or is in Ray's copy of the job's code.
         Error: There is data with `create`, or none without it. Or the cluster did not form, the machines with
-            its data are no majority, or that data is of other IP addresses or another port. Nothing is left
-            running.
+            its data are no majority, or that data is of two clusters, other IP addresses or another port.
+            Nothing is left running.
     """
     cluster = Cluster(nodes, data, port, cpus, serve_arguments)
     try:

@@ -224,6 +224,55 @@ def test_a_driver_that_ends_saves_its_last_pushes_first(machines: Any, tmp_path:
             assert (client.table("t", timeout=PATIENCE_S).pull(IDS, timeout=PATIENCE_S) == 3).all()
 
 
+def test_a_task_or_an_actors_call_returns_only_once_its_pushes_are_saved(
+    machines: Any, tmp_path: Path
+) -> None:
+    from embedps.ray import start
+
+    def push(address: str, node: int | None) -> None:
+        """It pauses the node for a while if it is given one, and otherwise has the push refused."""
+        table = embedps.connect(address, 90).table("t", dim=1)
+        # As in a worker that keeps its model between tasks.
+        vars(embedps).setdefault("kept", []).append(table)
+        if node:
+            os.kill(node, signal.SIGSTOP)
+            subprocess.Popen(["sh", "-c", f"sleep 2; touch {tmp_path}/awake; kill -CONT {node}"])
+        else:
+            with embedps.connect(address, 90) as operator:
+                operator.drop_table("t")
+        table.push(IDS, np.full((len(IDS), 1), -1, np.float32))
+
+    class Trainer:
+        def train(self, address: str, node: int | None) -> None:
+            push(address, node)
+
+    with reserve_port(ALL_HOSTS) as reservation:
+        port, actor = reservation.getsockname()[1], ray.remote(Trainer).remote()
+        with start(str(tmp_path), create=True, nodes=1, port=port, init_arguments=["--replicas=1"]) as it:
+            for train in ray.remote(push), actor.train:
+                ray.get(train.remote(it.address, pid_of(it.address, tmp_path)), timeout=PATIENCE_S)
+                (tmp_path / "awake").unlink()
+                with pytest.raises(embedps.PushUnconfirmed):
+                    ray.get(train.remote(it.address, None), timeout=PATIENCE_S)
+
+
+@pytest.mark.parametrize(
+    ("data", "arguments"),
+    [
+        ("~/embedps", []),
+        ("data", []),
+        ("/tmp/ray/session_latest/runtime_resources/working_dir_files/_ray_pkg_1/data", []),
+        ("/mnt/data", ["--data", "more"]),
+        ("/mnt/data", ["--data=more"]),
+    ],
+)
+def test_a_folder_that_ray_may_move_is_refused(data: str, arguments: list[str]) -> None:
+    from embedps.ray import start
+
+    with pytest.raises(ValueError, match="absolute path"):
+        start(data, create=True, serve_arguments=arguments)
+
+
 def machine_of(machines: Any, address: str) -> Any:
     return next(at for at in machines.worker_nodes if address.startswith(f"{at.node_ip_address}:"))
 

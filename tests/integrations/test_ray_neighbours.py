@@ -69,3 +69,27 @@ def test_a_folder_of_another_jobs_cluster_does_not_lead_to_its_rows(
     (theirs / folder).rename(ours / folder)
     with start(str(theirs), nodes=3, port=port), pytest.raises(embedps.Error, match="another job runs"):
         start(str(ours), port=port).stop()
+
+
+def test_a_machine_that_returns_with_an_earlier_clusters_folder_is_given_to_no_worker(
+    machines: Any, tmp_path: Path, port: int, caplog: pytest.LogCaptureFixture
+) -> None:
+    data, away, earlier = tmp_path / "data", tmp_path / "away", f"127.0.0.3-{port}"
+    options: dict[str, Any] = {"nodes": 1, "port": port, "init_arguments": ["--replicas=1", "--shards=1"]}
+    start(str(data), create=True, **options).stop()
+    retire(machines, machine_of(machines, "127.0.0.3:"))
+    data.rename(away)
+    with start(str(data), create=True, **options) as cluster:
+        fill(own := cluster.address)
+        (away / earlier).rename(data / earlier)
+        add_machine(machines, "127.0.0.3")
+        given = set()
+
+        def is_turned_away() -> bool:
+            given.add(cluster.address)
+            return any(it in caplog.text for it in ("another cluster's data", "is started again"))
+
+        eventually(lambda: is_turned_away() or given != {own}, "the launcher to look at the machine")
+        assert given == {own} and rows(cluster.address) == [1]
+    with pytest.raises(embedps.Error, match=r"not known to be of the same one|did not start"):
+        start(str(data), **options).stop()

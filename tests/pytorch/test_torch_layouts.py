@@ -271,3 +271,17 @@ def _clip(rank: int, address: str, name: str) -> None:
 
 def test_workers_clip_many_tables_with_three_collectives(cluster: Cluster, name: str, tmp_path: Path) -> None:
     on_two_ranks(_clip, tmp_path, cluster.address, name)
+
+
+@pytest.mark.parametrize("filler", [float("nan"), float("-inf")])
+def test_a_large_lookup_ignores_the_weight_of_padding(
+    client: embedps.Client, name: str, filler: float
+) -> None:
+    table = client.table(name, 1, optimizer=embedps.SGD(1.0))
+    table.load(torch.ones(2, 1))
+    module = embedps.torch.EmbeddingBag(table, "sum", padding_idx=0, push_on_backward=True)
+    bags = module(torch.tensor([[1, 0]] * 1024), per_sample_weights=torch.tensor([[0.5, filler]] * 1024))
+    assert bags.unique().tolist() == [0.5]
+    bags.mean().backward()
+    client.flush()
+    assert table.pull([0, 1]).tolist() == [[1], [0.5]]

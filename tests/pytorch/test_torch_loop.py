@@ -40,6 +40,21 @@ def test_only_a_training_backward_pushes(client: embedps.Client, pusher: Embeddi
     assert saved(client, pusher) == -2
 
 
+@pytest.mark.parametrize("push_on_backward", [False, True])
+def test_rows_that_are_frozen_after_their_lookup_get_no_gradient(
+    client: embedps.Client, name: str, push_on_backward: bool
+) -> None:
+    module = Embedding(sums(client, name, 1), push_on_backward=push_on_backward)
+    optimizer, rows = torch.optim.SGD(module.parameters(), lr=1.0), module(torch.tensor([7]))
+    module.requires_grad_(False)
+    (100 * rows).sum().backward(retain_graph=True)
+    module.requires_grad_(True)
+    rows.sum().backward()
+    optimizer.step()
+    client.flush()
+    assert module.table.pull([7]).item() == -1
+
+
 def test_a_row_takes_one_step_for_each_backward(client: embedps.Client, name: str, ids: Tensor) -> None:
     first = pushing(client.table(name, 1, optimizer=embedps.RowwiseAdagrad(lr=1.0)))
     second = EmbeddingBag(client.table(name), push_on_backward=True)

@@ -38,6 +38,9 @@ def pool(
     offsets = None if offsets is None else to_device(offsets, rows.device)
     is_linear = mode == "sum" or (mode == "mean" and padding is None)
     if is_linear and _is_large_on_cpu(places, rows) and (weights is None or not weights.requires_grad):
+        # The padding's row is zeros, but its weight may be NaN or infinite. The kernel refuses other shapes.
+        if padding is not None and weights is not None and weights.shape == places.shape:
+            weights = weights.masked_fill(places == padding, 0)
         return _Summed.apply(rows, places, offsets, weights, mode)
     return functional.embedding_bag(
         places, rows, offsets, mode=mode, per_sample_weights=weights, padding_idx=padding

@@ -363,13 +363,10 @@ class Table:
 
         Raises:
             ShardUnavailable: Some shards did not answer within `timeout` seconds. The cursor stays good.
+            TableNotFound: The name has no table, and is not reserved for one that was renamed.
         """
         native, left_s = self._connection.within(as_seconds(timeout))
-        try:
-            changes = Changes(**native.changes(self._opened_as, cursor, wire, left_s))
-        except TableNotFound:
-            # It may have been renamed, with no other table in its place.
-            changes = Changes(**native.changes(native.present_name(self._native), cursor, wire, left_s))
+        changes = Changes(**native.changes(self._opened_as, cursor, wire, left_s))
         if changes.begun or changes.finished:
             self._connection.changes.add(weakref.ref(changes, self._connection.changes.discard))
         return changes

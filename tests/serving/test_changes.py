@@ -102,6 +102,21 @@ def test_a_cursor_starts_over_on_a_table_that_was_made_again(client: embedps.Cli
     assert fill(client.table(name, dim=1), range(50, 120), 2.0) == store.catch_up()
 
 
+def test_a_name_without_a_table_never_leads_to_one_that_a_swap_has_retired(
+    client: embedps.Client, name: str
+) -> None:
+    store = Store(client.table(name, dim=1))
+    assert fill(store.table, range(100), 1.0) == store.catch_up()
+    expected = fill(client.table(f"{name}.b", dim=1), range(50, 150), 2.0)
+    client.rename_table(f"{name}.b", name, swap=True)
+    assert store.catch_up() == expected
+    client.rename_table(name, f"{name}.c")
+    assert store.catch_up() == Store(store.table).catch_up() == expected and store.starts == 8
+    client.drop_table(f"{name}.c")
+    with pytest.raises(embedps.TableNotFound):
+        store.catch_up()
+
+
 def test_a_cursor_that_the_nodes_have_no_room_for_starts_over(start_cluster: StartCluster) -> None:
     cluster = start_cluster(serve_arguments=["--memory-limit", "64MiB"])
     with cluster.connect() as client:

@@ -95,7 +95,7 @@ impl Reader {
         let whole = timeout.saturating_add(LAST_WORD_TIME).max(MIN_PATIENCE);
         let (limit, mut pages) = (|| whole.saturating_sub(began.elapsed()), Pages::new());
         let result = loop {
-            let table = self.client.open_table(name, left()).await?;
+            let table = self.open(name, left).await?;
             let attempt = tokio::select! {
                 attempt = self.read_table(&table, cursor.as_ref(), wire, &mut pages, left, limit) => attempt,
                 never = self.keep_renewing_map(name) => match never {},
@@ -112,6 +112,17 @@ impl Reader {
             self.paging().note_success(began.elapsed(), whole);
         }
         result
+    }
+
+    /// A name that is reserved after a rename leads to the table for which it is. One that a swap has retired has no such name.
+    async fn open(&self, name: &str, left: impl Fn() -> Duration) -> Result<Table, Error> {
+        match self.client.open_table(name, left()).await {
+            Err(error @ Error::TableRenamed { .. }) => {
+                let tables = &self.client.map().tables;
+                tables.named(name).or_else(|| tables.formerly_named(name)).cloned().ok_or(error)
+            }
+            opened => opened,
+        }
     }
 
     /// The shards that the client now has for what these owned when the cursor was made.

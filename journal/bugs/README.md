@@ -774,6 +774,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5409: A draft held a team's rows outside its quota](5409-draft-beside-a-quota.md)
 - [5410: `follow --prefix movies` left out the table `movies`](5410-prefix-left-out-its-own-name.md)
 - [5805: After a swap, `changes` could return the retired table's rows](5805-changes-returned-a-retired-table.md)
+- [5806: A cursor that was used again missed a swap that was taken back](5806-a-cursor-missed-a-swap-that-was-taken-back.md)
 
 ## Ray, containers and alerts
 

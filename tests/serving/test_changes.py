@@ -117,6 +117,26 @@ def test_a_name_without_a_table_never_leads_to_one_that_a_swap_has_retired(
         store.catch_up()
 
 
+@pytest.mark.parametrize("way", ["swaps", "renames"])
+def test_a_cursor_starts_over_if_its_name_has_had_another_table_meanwhile(
+    client: embedps.Client, name: str, way: str
+) -> None:
+    """The reader applies the other table's rows, and dies before it has saved its new cursor."""
+    store, other = Store(client.table(name, dim=1)), f"{name}.b"
+    expected, others = fill(store.table, range(100), 1.0), fill(client.table(other, dim=1), range(150), 2.0)
+    if way == "renames":
+        client.rename_table(name, f"{name}.a")
+    assert store.catch_up() == expected
+    saved = store.cursor
+    client.rename_table(other, name, swap=way == "swaps")
+    assert store.catch_up() == others
+    client.rename_table(other if way == "swaps" else f"{name}.a", name, swap=True)
+    store.cursor = saved
+    assert store.catch_up() == expected and store.starts == 12
+    client.table(name).set_lr(0.5)
+    assert store.catch_up() == expected and store.starts == 12
+
+
 def test_a_cursor_that_the_nodes_have_no_room_for_starts_over(start_cluster: StartCluster) -> None:
     cluster = start_cluster(serve_arguments=["--memory-limit", "64MiB"])
     with cluster.connect() as client:

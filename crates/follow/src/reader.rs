@@ -26,7 +26,9 @@ const MAP_PERIOD: Duration = Duration::from_millis(500);
 /// Beyond the timeout, for the voters to say why they do not serve.
 const LAST_WORD_TIME: Duration = Duration::from_millis(500);
 /// Cursors outlive releases, in their readers' stores.
-const CURSOR_FORMAT: [u8; 4] = *b"epc2";
+const CURSOR_FORMAT: [u8; 4] = *b"epc3";
+/// It ends before the fence.
+const SECOND_CURSOR_FORMAT: [u8; 4] = *b"epc2";
 /// It ends before the ranges, which were even.
 const FIRST_CURSOR_FORMAT: [u8; 4] = *b"epc1";
 
@@ -66,6 +68,9 @@ struct Cursor {
     feeds: Vec<Feed>,
     /// Those that the feeds have read.
     ranges: Ranges,
+    /// The table's [name fence](embedps_table::NameFence::min_version). If that has moved, the name has had another table,
+    /// whose rows the store may have got after it saved this cursor.
+    fence: u64,
 }
 
 impl Reader {
@@ -157,7 +162,8 @@ impl Reader {
         limit: impl Fn() -> Duration,
     ) -> Result<Batch, Error> {
         let (map, began) = (self.client.map(), Instant::now());
-        let cursor = cursor.filter(|it| (it.cluster, it.table) == (map.cluster, table.id));
+        let fence = table.fence.min_version();
+        let cursor = cursor.filter(|it| (it.cluster, it.table, it.fence) == (map.cluster, table.id, fence));
         let feed = |shard| cursor.and_then(|it| it.feed(ShardId(shard), &map.ranges)).unwrap_or_default();
         let mut feeds = Vec::from_iter((0..map.shards.len() as u32).map(feed));
         let max_bytes = self.paging().page_bytes(page_bytes(map.shard_ids().count() as u32));
@@ -227,6 +233,7 @@ impl Reader {
             table: table.id,
             feeds,
             ranges: map.ranges.clone(),
+            fence,
         };
         batch.cursor = postcard::to_stdvec(&cursor).expect("a Vec accepts everything");
         Ok(batch)
@@ -238,12 +245,15 @@ impl Cursor {
         let decode = || {
             let ((format, cluster, table, feeds), rest) =
                 postcard::take_from_bytes::<(_, _, _, Vec<_>)>(bytes).ok()?;
-            let (ranges, rest) = match format {
+            let ((ranges, fence), rest) = match format {
                 CURSOR_FORMAT => postcard::take_from_bytes(rest).ok()?,
-                FIRST_CURSOR_FORMAT => (Ranges::even(feeds.len()), rest),
+                SECOND_CURSOR_FORMAT => {
+                    postcard::take_from_bytes(rest).map(|(it, rest)| ((it, 0), rest)).ok()?
+                }
+                FIRST_CURSOR_FORMAT => ((Ranges::even(feeds.len()), 0), rest),
                 _ => return None,
             };
-            rest.is_empty().then_some(Self { format, cluster, table, feeds, ranges })
+            rest.is_empty().then_some(Self { format, cluster, table, feeds, ranges, fence })
         };
         decode().ok_or_else(|| {
             Error::Invalid("the cursor is not one that changes() gave; start over without one".into())
@@ -266,5 +276,9 @@ mod tests {
         let cursor = Cursor::decode(&postcard::to_stdvec(&old).unwrap()).unwrap();
         let goes_on = |shards| cursor.feed(ShardId(0), &Ranges::even(shards)).is_some();
         assert_eq!([1, 2, 4].map(goes_on), [false, true, true]);
+
+        let old = (SECOND_CURSOR_FORMAT, old.1, old.2, old.3, Ranges::even(2));
+        let cursor = Cursor::decode(&postcard::to_stdvec(&old).unwrap()).unwrap();
+        assert!(cursor.fence == 0 && cursor.feed(ShardId(1), &Ranges::even(2)).is_some());
     }
 }

@@ -26,6 +26,11 @@ struct Rename {
 }
 
 impl NameFence {
+    /// It changes whenever another table takes the name that this one had last, and is 0 until then.
+    pub fn min_version(&self) -> u64 {
+        self.min_version
+    }
+
     /// Whether it notes nothing.
     pub fn is_empty(&self) -> bool {
         *self == Self::default()

@@ -7,7 +7,6 @@ its parent. A client that nobody closes is flushed when it is collected or its p
 import math
 import weakref
 from collections.abc import Callable, MutableMapping
-from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from threading import Thread, current_thread
@@ -230,25 +229,32 @@ def _flush_all_unattended() -> None:
             _exit_code.fail(_exit_code.lost(error))
 
 
+def _outage_of_pushes(connection: Connection) -> ShardUnavailable | None:
+    """Waits for the pushes so far, and raises none of their failures."""
+    left = connection.background.wait_for_push(DEFAULT_TIMEOUT_S)
+    try:
+        connection.native.settle(left or 0.0)
+    except ShardUnavailable as error:
+        return error
+    return None
+
+
 def _settle_all_unattended() -> None:
     """For a process that goes on. It keeps its unanswered pushes, and other threads keep their failures."""
     for connection in _open_here():
         try:
-            connection.settle(DEFAULT_TIMEOUT_S)
-            if _callers.has_others():
+            if (error := _outage_of_pushes(connection)) is not None:
+                _exit_code.warn(f"pushes are still unsaved, and are lost if this process ends: {error}")
+            elif _callers.has_others():
                 connection.raise_late()
             else:
                 connection.native.dismiss_seen()
                 connection.flush(DEFAULT_TIMEOUT_S)
-        except ShardUnavailable as error:
-            _exit_code.warn(f"pushes are still unsaved, and are lost if this process ends: {error}")
-        except Exception as error:
-            _exit_code.fail(_exit_code.lost(error))
+        except Exception as failure:
+            _exit_code.fail(_exit_code.lost(failure))
 
 
 def settle_all() -> None:
     """Waits for the pushes of this process's clients. Those that fail are reported as usual."""
     for connection in _open_here():
-        left = connection.background.wait_for_push(DEFAULT_TIMEOUT_S)
-        with suppress(ShardUnavailable):
-            connection.native.settle(left or 0.0)
+        _outage_of_pushes(connection)

@@ -14,4 +14,4 @@
 
 **Fix.** `core/older_maps.rs`. A client with claims that asks a node for the map, and gets one that it does not take, fetches that node's whole map. A node that merely lags costs it that one request.
 
-**Test.** `test_a_client_halts_a_shard_that_had_moved_since_the_disks_were_saved`. The seed passes.
+**Test.** `test_a_client_halts_a_shard_that_had_moved_since_the_disks_were_saved`. The seed passes too, though level 4 may have changed its faults, and so do 450 seeds with `--rollbacks`.

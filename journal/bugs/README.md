@@ -177,6 +177,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [3007: In memory mode, drops could put checkpoints off without end](3007-an-overdue-checkpoint-has-only-older-rows.md)
 - [3543: Moves ignored the disks](3543-moves-ignored-the-disks.md)
 - [3544: One push outgrew the disks](3544-one-push-outgrew-the-disks.md)
+- [5508: An abandoned child's log stays after a full disk and a crash](5508-an-abandoned-childs-log-stayed.md)
 
 ## Elections, reboots and cut links
 

@@ -26,4 +26,7 @@ One part that alone takes longer than the timeout to cross the link shows no pro
 **What stays apart.** The `timeout` of a transfer has always meant how long a shard may fail to serve, and programs give short ones, so it is `WhileServing` even when given. The `_available` calls keep a fixed default.
 `connect` had 10 s, or 40 s at a node that was slow to answer. It now has the 30 s of every call, renewed once by a handshake, so a wrong address takes longer to fail.
 
+**Checked** once each, on four cores. All 1,100 workers' last pushes were saved at `close`, where 536 to 976 had been given up. The load of 70 MB and the step with `prefetch` passed, and `push(timeout=1)` raised in time among 1,500 clients.
+The scenarios `crowd-overloaded` and `timeouts` held. The crowd benchmark was not run.
+
 **Deleted.** `UnchosenTimeout`, `waits_in_line` in four structs, `TIMEOUTS_IN_LINE`, `MAX_AWAITED_TURNS`, `awaits_turn`, `doubt_leaders`, and the held pull's own probes.

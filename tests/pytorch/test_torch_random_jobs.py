@@ -113,7 +113,7 @@ class Story:
         flags = seed % 3 != 2, rng.random() < 0.4, rng.random() < 0.5
         self.setup = Setup(folder, cluster.address, writer, *flags, every=rng.choice([7, 20]))
         self.cluster, self.ranks, self.lives = cluster, rng.choice([1, 2, 3]), itertools.count()
-        self.backups, self.clones, self.forks = [], [], []
+        self.backups, self.clones, self.forks, self.backed_up = [], [], [], set()
         self.context = multiprocessing.get_context("forkserver")
         self.context.set_forkserver_preload([__name__, "torch._dynamo", "torch.distributed.checkpoint"])
 
@@ -154,6 +154,7 @@ class Story:
             self.backups.append(self.setup.folder / f"backup-{life}")
             names = [it for it in client.tables() if not it.startswith(("fork", "clone"))]
             client.snapshot(self.backups[-1], tables=names).result(PATIENCE_S)
+            self.backed_up = set(names)
             self.clones.append(client.clone_table("a", f"clone-{life}").name)
 
     def disturb(self):
@@ -167,10 +168,12 @@ class Story:
             elif event == "swap" and self.clones:
                 client.rename_table(self.clones.pop(), "a", swap=True)
             elif event == "recover":
+                # `recover` asks about tables that were restored or swapped since the backup.
+                same = [f"--same-table={it}" for it in self.backed_up.intersection(client.tables())]
                 lost = next(it for it in self.cluster.nodes if it is not self.cluster.catalog_leader())
                 lost.wipe()
                 lost.start()
-                source = ["--from", str(self.backups[-1])] if self.backups else []
+                source = ["--from", str(self.backups[-1]), *same] if self.backups else []
                 self.cluster.run("recover", "--yes", "--empty", *source)
             elif event == "fork" and (checkpoints := build(self.setup, client)[1]).list():
                 prefix = f"fork{len(self.forks)}."

@@ -48,6 +48,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [4220: `recover` orders its sources by ancestry, or asks](4220-order-or-ask.md)
 - [4221: The simulator runs the loop of `recover` itself](4221-recover-without-io.md)
 - [4240: A shard believes only its own log](4240-a-shard-believes-only-its-own-log.md)
+- [5700: Heirs vouch for ceded rows, and `recover` can start one from its ancestor's files](5700-heirs-vouch-for-ceded-rows.md)
+- [5701: The limits of `recover`, tried again](5701-the-limits-of-recover-again.md)
 - [4260: Catalogs are never merged, and shards park what the kept one lacks](4260-catalogs-are-never-merged.md)
 - [4460: Parked rows end the way back, a drop waits for silent shards, and a copy's mark stays with the copy](4460-three-late-fixes.md)
 - [4560: The last losses that were found by reading](4560-the-last-losses.md)

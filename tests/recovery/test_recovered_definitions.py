@@ -137,6 +137,39 @@ def test_a_bound_that_the_rollback_undid_deletes_no_later_rows(
     assert cluster.status()["unconfirmed"] == []
 
 
+@pytest.mark.parametrize("has_lost_disks", [False, True], ids=["old disks", "one survivor"])
+def test_an_alter_that_no_disk_remembers_costs_no_rows(
+    start_cluster: StartCluster, has_lost_disks: bool
+) -> None:
+    cluster = start_cluster(shards=1)
+    with cluster.connect() as client:
+        client.table("t", 1, lifetime=embedps.Lifetime(max_rows=2000))
+        client.table("unbounded", 1)
+    cluster.verify()
+    survivor, *others = cluster.nodes
+    old_disks = {} if has_lost_disks else save(cluster.nodes)
+    if has_lost_disks:
+        survivor.stop()
+    with cluster.connect() as client:
+        client.table("t", timeout=PATIENCE_S).alter(lifetime=embedps.Lifetime(), timeout=PATIENCE_S)
+    if has_lost_disks:
+        for node in others:
+            node.wipe()
+        for node in cluster.nodes:
+            node.start()
+    else:
+        reboot_onto(old_disks)
+        cluster.wait_healthy()
+
+    plan = cluster.run("recover", "--yes", *([] if has_lost_disks else ["--force", "all"])).stdout
+    with cluster.connect() as client:
+        fill(table := client.table("t", timeout=PATIENCE_S), 0)
+        assert values(table, 0) == {1}
+    assert 'UNCONFIRMED: "t".' in plan and cluster.status()["unconfirmed"] == ["t"]
+    cluster.run("tables", "confirm", "t")
+    eventually(lambda: rows(cluster, 0) <= 2500, "the lifetime to hold")
+
+
 def test_a_namesake_with_more_rows_does_not_take_the_kept_lines_name(start_cluster: StartCluster) -> None:
     """The rollback undoes a rename, so a job that restarts creates the new name anew."""
     sound = shard_apart_from_the_catalog(cluster := start_cluster(6, shards=2))

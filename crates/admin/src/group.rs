@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use embedps_protocol::{
     Address, ClusterMap, Durability, HashRange, History, Impasse, Level, Loss, Member, Membership,
-    NodeReport, NodeState, Phase, Relic, ReplicaReport, Settings, ShardId,
+    NodeReport, NodeState, Phase, Relic, ReplicaReport, Settings, ShardId, Tenancy,
 };
 
 use crate::Reports;
@@ -26,6 +26,10 @@ pub(crate) struct Group<'a> {
     /// Every replica of it that was reported, whether or not it is still a member.
     pub(crate) replicas: Vec<(&'a Address, &'a ReplicaReport)>,
     pub(crate) relics: Vec<(&'a Address, &'a Relic)>,
+    /// Files that were set aside before a split, of the shards that its rows come from.
+    pub(crate) ancestral: Vec<(&'a Address, &'a Relic)>,
+    /// The nodes that have such files, and have yet to set them aside.
+    pub(crate) unready: Vec<&'a Address>,
     /// The nodes of those replicas that lack the newest map.
     outdated: Vec<&'a Address>,
     /// The nodes of those replicas that run release 0.4.0, if the others ignore them for the sake of a table in doubt.
@@ -61,6 +65,8 @@ pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<
                 settings,
                 replicas,
                 relics,
+                ancestral: Vec::new(),
+                unready: Vec::new(),
                 outdated,
                 barred,
                 out_of_reach,
@@ -84,9 +90,29 @@ pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<
             if let Some(group) = groups.get_mut(&relic.shard) {
                 group.relics.push((node, relic));
             }
+            for heir in heirs(map, relic.shard, relic.tenancy).filter(|_| relic.is_set_aside) {
+                groups.entry(heir).and_modify(|it| it.ancestral.push((node, relic)));
+            }
+        }
+        let whole = report.replicas.iter().filter(|it| it.whole).map(|it| (it.shard, it.tenancy));
+        let has_replica = |shard| report.replicas.iter().any(|it| it.shard == shard && it.whole);
+        let in_place = report.relics.iter().filter(|it| !it.is_set_aside && !has_replica(it.shard));
+        for (shard, tenancy) in whole.chain(in_place.map(|it| (it.shard, it.tenancy))) {
+            for heir in heirs(map, shard, tenancy) {
+                let group = groups.get_mut(&heir).filter(|it| it.ancestral.iter().all(|(at, _)| *at != node));
+                group.into_iter().for_each(|it| it.unready.push(node));
+            }
         }
     }
     groups
+}
+
+/// The other shards all of whose rows a state of this one has, because it is from before they were split off.
+fn heirs(map: &ClusterMap, shard: ShardId, tenancy: Option<Tenancy>) -> impl Iterator<Item = ShardId> {
+    let held = tenancy.map_or_else(|| map.first_range(shard), Tenancy::range);
+    let held = held.filter(|it| map.ranges.of(shard).is_some_and(|own| own.first == it.first));
+    let shares = held.into_iter().flat_map(|it| map.ranges.shares(it)).skip(1);
+    shares.filter(|(heir, share)| map.ranges.of(*heir) == Some(*share)).map(|(heir, _)| heir)
 }
 
 impl<'a> Group<'a> {

@@ -11,8 +11,18 @@ use crate::{Fork, RecoveryPlan, Remains, Restart, SNAPSHOT};
 impl RecoveryPlan {
     /// Names the shards that stay closed, if there are any, and says what opens them.
     pub fn closed_text(&self) -> Option<String> {
+        let (unready, closed): (Vec<_>, Vec<_>) = self.closed.iter().partition(|it| !it.unready.is_empty());
+        let nodes = BTreeSet::from_iter(unready.iter().flat_map(|it| &it.unready));
+        let unready = (!unready.is_empty()).then(|| {
+            format!(
+                "the rows of {} are on {}, from before a split. They can be used once they are set aside, which takes a few \
+                 seconds while the catalog runs, so run `embedps recover` again",
+                group_names(&Vec::from_iter(unready.iter().map(|it| it.shard))),
+                listed(&Vec::from_iter(nodes))
+            )
+        });
         let (lost, outdated): (Vec<_>, Vec<_>) =
-            self.closed.iter().partition(|it| !it.remains.first().is_some_and(Remains::has_a_table));
+            closed.into_iter().partition(|it| !it.remains.first().is_some_and(Remains::has_a_table));
         let ids: Vec<_> = lost.iter().map(|it| it.shard).collect();
         let damaged = self.closed.iter().filter(|it| matches!(it.source, Source::DamagedRelic(_)));
         let damaged: Vec<_> = damaged.map(|it| it.shard).collect();
@@ -39,7 +49,11 @@ impl RecoveryPlan {
                  recover` again, or add `--empty` and then restore or clone them again. Both keep the other tables' rows"
             )
         });
-        lost.into_iter().chain(outdated).reduce(|lost, outdated| format!("{lost}. Elsewhere, {outdated}"))
+        unready
+            .into_iter()
+            .chain(lost)
+            .chain(outdated)
+            .reduce(|one, next| format!("{one}. Elsewhere, {next}"))
     }
 
     fn split_text(&self, restart: &Restart) -> Option<String> {
@@ -86,6 +100,7 @@ impl Restart {
         };
         let held = self.remains.iter().filter(|it| it.competes()).filter(is_last).map(|it| {
             let kind = match it.source {
+                _ if it.ancestor.is_some() => "replica from before the split,",
                 _ if it.set_aside_at.is_some() => "replica that was set aside,",
                 Source::Replica(_) => "replica",
                 _ => "checkpoint",
@@ -111,6 +126,7 @@ impl Restart {
         let count = |it: &Remains| {
             let kind = match it.source {
                 _ if it.is_partial => " (only a part of the rows)",
+                _ if it.ancestor.is_some() => " (from before the split)",
                 Source::Relic(_) if it.set_aside_at.is_some() => " (set aside)",
                 Source::Relic(_) => " (checkpoint)",
                 Source::DamagedRelic(_) => " (damaged checkpoint)",
@@ -145,10 +161,13 @@ impl Restart {
             );
         }
         match self.source {
+            Source::Relic(_) if self.remains.first().is_some_and(|it| it.ancestor.is_some()) => format!(
+                "start anew on {node}, from the files that it has from BEFORE THE SPLIT.\n    \
+                 LOSES: every push to these rows that those files lack, and so all since the split."
+            ),
             _ if self.shard == ShardId::CATALOG => format!(
                 "start anew on {node}, from the newest map of the line that is kept.\n    \
-                 MAY LOSE: later changes of tables. A shard parks the tables that this map lacks.\n    \
-                 A later `alter` that no shard knows of is undone, and the old lifetime then deletes rows."
+                 MAY LOSE: later changes of tables. A shard parks the tables that this map lacks."
             ),
             Source::Replica(_) if self.forked => format!(
                 "start anew from the replica on {node}.\n    \
@@ -245,6 +264,12 @@ impl fmt::Display for RecoveryPlan {
             }
             if let Some(tables) = lacked_tables(self.restarts.iter().filter(|it| it.is_on_old_disks)) {
                 writeln!(f, "LEFT REFUSED, until it is restored or cloned again: {tables}.")?;
+            }
+            if self.restarts[0].shard == ShardId::CATALOG && !self.guards_lifetimes {
+                writeln!(
+                    f,
+                    "A later `alter` that no shard knows of is undone, and the old lifetime then deletes rows."
+                )?;
             }
             write!(f, "{}", self.lines)?;
             let mut counted = self.restarts.iter().filter(|it| {

@@ -156,9 +156,16 @@ impl Purge {
                 && settled.ranges == map.ranges
                 && group.voters().all(|(_, replica)| replica.lost_tables.is_empty())
         };
+        let has_rows_in = |heir: &Group, files: &SetAsideStatus| {
+            heir.ancestral
+                .iter()
+                .any(|(node, relic)| **node == files.node && Some(relic.shard) == files.shard)
+        };
         // A log has entries of every shard, and an abandoned child has rows of whichever owns its range now.
         let is_needless = |it: &SetAsideStatus| match it.shard.and_then(|shard| groups.get(&shard)) {
-            Some(group) => is_sound(group),
+            Some(group) => {
+                is_sound(group) && groups.values().filter(|heir| has_rows_in(heir, it)).all(is_sound)
+            }
             None => groups.values().all(is_sound),
         };
         let named = set_aside(map, reports).into_iter().filter(|it| {

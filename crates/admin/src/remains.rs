@@ -38,6 +38,8 @@ pub struct Remains {
     pub is_replaced: bool,
     /// If it was set aside, the index of its last entry, which tells it from all else on its node.
     pub set_aside_at: Option<u64>,
+    /// The shard that it is of, if that is one from which this shard has been split since.
+    pub ancestor: Option<ShardId>,
 }
 
 /// What the operator brings to the choice for one group.
@@ -116,7 +118,8 @@ impl Candidate<'_> {
             (Self::Snapshot(cut), Self::Held(other)) => {
                 let whole = cut.whole_origin();
                 !(other.competes() && other.has_a_table())
-                    || whole.is_some_and(|it| holds(&it.ancestry, &other.ancestry))
+                    // The shard's own cut is from after the split, though it does not name the ancestors' entries.
+                    || whole.is_some_and(|it| other.ancestor.is_some() || holds(&it.ancestry, &other.ancestry))
             }
             (Self::Snapshot(_), Self::Snapshot(_)) => true,
         }
@@ -133,7 +136,11 @@ pub(crate) fn remains(group: &Group) -> Vec<Remains> {
 pub(crate) fn pick(group: &Group, offer: &Offer, earlier: &[Remains]) -> (Pick, Vec<Remains>) {
     let has_halted = group.halted().next().is_some();
     let contains = |one: &Candidate, other: &Candidate| one.contains(other, has_halted);
-    let all = gather(group, earlier);
+    let mut all = gather(group, earlier);
+    // The shard's own rows are later than any ancestor's, unless `recover` has once done without those.
+    if all.iter().any(|it| it.competes() && it.ancestor.is_none()) {
+        all.retain(|it| it.ancestor.is_none() || offer.keep == Some(it.name()));
+    }
     let snapshot = offer.snapshot.as_ref().map(Candidate::Snapshot);
     let kept = offer.keep.as_deref().map(|name| match name {
         SNAPSHOT => snapshot,
@@ -213,6 +220,7 @@ fn gather(group: &Group, earlier: &[Remains]) -> Vec<Remains> {
                 }),
                 is_replaced: members.history.replaces(history.id) && !group.is_a_minority(),
                 set_aside_at: None,
+                ancestor: None,
             }
         };
     let whole = || group.replicas.iter().filter(|(_, replica)| replica.whole);
@@ -225,12 +233,17 @@ fn gather(group: &Group, earlier: &[Remains]) -> Vec<Remains> {
     });
     let relics =
         group.relics.iter().filter(|(node, it)| it.is_set_aside || whole().all(|(other, _)| other != node));
-    let relics = relics.map(|&(node, it)| {
+    let relics = relics.chain(&group.ancestral).map(|&(node, it)| {
         let ancestry = or_last_entry(&it.ancestry, it.position, it.updates > 0);
         let source = if it.damaged { Source::DamagedRelic(it.position) } else { Source::Relic(it.position) };
         let state = (it.tenancy, it.tables_version, it.load_marks.as_ref());
         let remains = describe(node, source, ancestry, &it.history, state, it.updates);
-        let remains = Remains { set_aside_at: it.is_set_aside.then_some(it.position.index), ..remains };
+        let remains = Remains {
+            set_aside_at: it.is_set_aside.then_some(it.position.index),
+            ancestor: Some(it.shard).filter(|it| *it != group.id),
+            is_replaced: remains.is_replaced && it.shard == group.id,
+            ..remains
+        };
         (remains, &it.history, (it.position, false, it.position.index))
     });
     let mut all = Vec::from_iter(replicas.chain(relics));
@@ -241,7 +254,8 @@ fn gather(group: &Group, earlier: &[Remains]) -> Vec<Remains> {
     all.sort_by_key(|(it, history, progress)| {
         // A part of the rows is better than none, unless an earlier run has already done without it.
         let is_some = it.pushes > 0 && !given_up.contains(&history.id);
-        (it.competes(), it.competes() || is_some, it.is_whole(), history.id == members.history.id, *progress)
+        let is_current = it.ancestor.is_none() && history.id == members.history.id;
+        (it.competes(), it.competes() || is_some, it.is_whole(), is_current, *progress)
     });
     all.into_iter().rev().map(|(it, ..)| it).collect()
 }

@@ -68,6 +68,8 @@ pub struct Restart {
     pub forked: bool,
     /// Whether a voter has rebooted, and they are too few to tell whether the group has grown.
     pub alone: bool,
+    /// If it has no rows of its own left, the nodes that have them from before a split, in files that are not yet set aside.
+    pub unready: Vec<Address>,
 }
 
 impl Restart {
@@ -216,7 +218,7 @@ pub(crate) fn restart(
     let source = if pick == Pick::Snapshot { Source::Snapshot } else { source };
     let cut = offer.snapshot.iter().flat_map(|it| &it.origin).map(|it| it.ancestry.lineage.last().index);
     let replicas = group.replicas.iter().map(|(_, replica)| replica.last.index.max(replica.applied));
-    let relics = group.relics.iter().map(|(_, relic)| relic.position.index);
+    let relics = group.relics.iter().chain(&group.ancestral).map(|(_, relic)| relic.position.index);
     let losses = group.replicas.iter().filter_map(|(_, replica)| replica.halted.as_ref());
     let are_of_clients = losses.clone().all(|it| it.holder == Holder::Client);
     let (claimed, lost): (IndexSet<_>, _) =
@@ -235,7 +237,9 @@ pub(crate) fn restart(
     let intact = group.intact_majority().filter(|_| holds_all);
     // A serving group that is stopped in full view keeps every committed entry, so its log still decides.
     let decides = is_alive(group) && intact.is_some();
+    let has_own_rows = remains.iter().any(|it| it.competes() && it.ancestor.is_none());
     Some(Restart {
+        unready: group.unready.iter().filter(|_| !has_own_rows).map(|&it| it.clone()).collect(),
         shard: group.id,
         range: map.ranges.of(group.id),
         undoes: map.ranges.child_of(group.id).map(|(child, _)| child).filter(|_| !decides),

@@ -353,10 +353,14 @@ impl Staged<'_> {
                 return self.placed().await;
             }
             check(&now).map_err(|why| Error::Refused(Refusal::Invalid(why)))?;
+            // Before level 3 the catalog can only be told to replace no table, or whichever have the names by then.
+            let by_name = if replaced.is_empty() {
+                RestoreStep::FinishAsNew { key }
+            } else {
+                RestoreStep::Finish { key }
+            };
             match self.tell(RestoreStep::Replace { key, replaced }).await {
-                Err(Error::Refused(it)) if it.is_for_level() => {
-                    self.tell(RestoreStep::Finish { key }).await?
-                }
+                Err(Error::Refused(it)) if it.is_for_level() => self.tell(by_name).await?,
                 other => other?,
             }
         }

@@ -4,6 +4,7 @@
 
 mod demotion;
 mod erasure;
+mod heirs;
 mod last_voter;
 mod old_release;
 mod own_log;

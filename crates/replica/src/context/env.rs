@@ -1,5 +1,6 @@
 //! What every part of a node may read, and only the node changes: the time, its limits and its map.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ pub(crate) struct Env {
     /// As of the last tick, unless the map has changed since.
     pub(crate) is_map_synced: bool,
     pub(crate) map_updates: MapUpdates,
+    /// The shards whose files must stay as they are for now, since they have rows that another shard owns, and may lack.
+    pub(crate) awaits_heirs: BTreeSet<ShardId>,
     /// Whatever a later level adds to messages or records may be used only once `active` says so.
     pub(crate) levels: FolderLevels,
     pub(crate) claim_keys: ClaimKeys,
@@ -66,6 +69,7 @@ impl Env {
             is_map_synced: false,
             levels: FolderLevels::default(),
             map_updates: MapUpdates::default(),
+            awaits_heirs: BTreeSet::new(),
             claim_keys,
             stopping: false,
             saving: false,

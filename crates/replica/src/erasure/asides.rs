@@ -4,13 +4,16 @@
 
 use std::collections::BTreeMap;
 
-use embedps_protocol::{Command, Relic, ShardId, Source, Time};
+use embedps_protocol::{
+    Ancestry, ClusterMap, Command, Entry, HashRange, Order, Position, Relic, ShardId, Source, SplitStep,
+    Tenancy, Time,
+};
 
 use super::{Contents, Files, Proof, erase};
 use crate::consensus::Log;
 use crate::context::{Disk, Env, Outbox};
 use crate::disk::{Aside, AsideId, AsideOp, CheckpointHead, LogOp, Meta, Origin};
-use crate::machine::{State, ancestry_in, describe_checkpoint};
+use crate::machine::{State, ancestry_in, describe_checkpoint, range_in, tenancy_in};
 use crate::trust::{Pairing, pair};
 
 #[derive(Default)]
@@ -24,6 +27,8 @@ pub(crate) struct KeptReplica {
     pub(crate) files: Aside,
     /// All of these need a proof.
     pub(crate) contents: Vec<Contents>,
+    /// The last entry before the shard ceded a part of the checkpoint's range, if the log gets so far.
+    seal: Option<Position>,
     /// From then on it is reported, unless the members say that they hold its pushes.
     pub(crate) alarm_at: Time,
     /// Whether loading has shown the log to be of no use, and likewise the checkpoint.
@@ -52,9 +57,11 @@ impl Asides {
         let speaks_for_checkpoint = files.record.as_ref().is_some_and(|(meta, _)| has_checkpoint(meta));
         let unread = (files.is_unreadable && !speaks_for_checkpoint).then(Contents::default);
         let contents = [checkpoint, record, unread].into_iter().flatten().collect();
+        let both = files.head.as_ref().zip(files.record.as_ref());
+        let seal = both.and_then(|(head, (_, outlines))| first_seal(head, outlines));
         self.kept.insert(
             id,
-            KeptReplica { files, contents, alarm_at, has_bad_log: false, has_bad_checkpoint: false },
+            KeptReplica { files, contents, seal, alarm_at, has_bad_log: false, has_bad_checkpoint: false },
         );
     }
 
@@ -126,35 +133,30 @@ impl Asides {
         }
     }
 
-    pub(crate) fn relics(&self) -> impl Iterator<Item = Relic> {
-        self.kept.values().filter_map(KeptReplica::relic)
+    fn sources<'a>(&'a self, env: &'a Env) -> impl Iterator<Item = SourceFiles<'a>> {
+        self.iter().flat_map(|(id, kept)| kept.sources(id, env.map.as_deref()))
     }
 
-    pub(crate) fn relics_with_ancestry(&self) -> impl Iterator<Item = Relic> {
-        self.kept.values().filter_map(|kept| {
-            let ancestry = match kept.parts()? {
-                (head, None) => ancestry_in(head),
-                (head, Some((meta, log))) => {
-                    let committed = log.reign_of_update_after(meta.commit).map_or(meta.commit, |it| it.index);
-                    State::decode(&head.state)?.ancestry_with(
-                        &log,
-                        head.position.index,
-                        committed.max(head.position.index),
-                    )
-                }
-            };
-            Some(Relic { ancestry, ..kept.relic()? })
-        })
+    pub(crate) fn relics<'a>(&'a self, env: &'a Env) -> impl Iterator<Item = Relic> {
+        self.sources(env).filter_map(|it| it.relic())
     }
 
-    /// The one that an order names.
-    pub(crate) fn source(&self, shard: ShardId, source: Source) -> Option<(AsideId, &KeptReplica)> {
-        let is_named = |relic: Relic| match source {
+    pub(crate) fn relics_with_ancestry<'a>(&'a self, env: &'a Env) -> impl Iterator<Item = Relic> {
+        self.sources(env).filter_map(|it| Some(Relic { ancestry: it.ancestry()?, ..it.relic()? }))
+    }
+
+    /// The one that an order names. It is of the order's shard, or of one that has ceded that shard's range since.
+    pub(crate) fn source<'a>(&'a self, env: &'a Env, order: &Order) -> Option<SourceFiles<'a>> {
+        let is_named = |relic: Relic| match order.source {
             Source::Relic(position) => relic.position == position && !relic.damaged,
             Source::DamagedRelic(position) => relic.position == position,
             _ => false,
         };
-        self.iter().find(|(_, it)| it.files.shard == Some(shard) && it.relic().is_some_and(is_named))
+        self.sources(env).find(|it| {
+            let range = it.tenancy.and_then(Tenancy::range).zip(order.range);
+            let is_of_ancestor = range.is_some_and(|(held, own)| held.first < own.first && held.covers(own));
+            (it.kept.files.shard == Some(order.shard) || is_of_ancestor) && it.relic().is_some_and(is_named)
+        })
     }
 
     /// Loading it has failed, at a piece of its checkpoint or else in its log. The next start of the node tries it again.
@@ -174,31 +176,84 @@ impl Asides {
 }
 
 impl KeptReplica {
-    /// Its checkpoint, and the log that goes on from that, if there is one.
-    pub(crate) fn parts(&self) -> Option<(&CheckpointHead, Option<(&Meta, Log)>)> {
-        let head = self.files.head.as_ref()?;
-        let record = self.files.record.as_ref().filter(|_| !self.has_bad_log);
-        let log = record.and_then(|(meta, outlines)| match pair(meta, outlines, Some(head)) {
-            Pairing::Sound(_, log) if log.last() != head.position => Some((meta, *log)),
-            _ => None,
-        });
-        Some((head, log))
+    /// The entries after its checkpoint, and their record, if they go with it.
+    fn log(&self) -> Option<(&Meta, &[Entry])> {
+        let (head, (meta, outlines)) = self.files.head.as_ref().zip(self.files.record.as_ref())?;
+        let is_sound = !self.has_bad_log && matches!(pair(meta, outlines, Some(head)), Pairing::Sound(..));
+        let covered = outlines.partition_point(|it| it.position.index <= head.position.index);
+        is_sound.then(|| (meta, &outlines[covered..]))
     }
 
-    /// As if a checkpoint had been written at the end of its log.
-    pub(crate) fn relic(&self) -> Option<Relic> {
-        let (head, log) = self.parts()?;
-        let mut relic = describe_checkpoint(self.files.shard?, head, self.has_bad_checkpoint)?;
-        relic.is_set_aside = true;
-        let state = State::decode(&head.state)?;
+    /// One for the whole log, and before that one for each split, which ends at its seal and so has the heir's rows.
+    fn sources(&self, id: AsideId, map: Option<&ClusterMap>) -> Vec<SourceFiles<'_>> {
+        let Some((shard, head)) = self.files.shard.zip(self.files.head.as_ref()) else { return Vec::new() };
+        let (meta, entries) = self.log().map_or((None, &[][..]), |(meta, entries)| (Some(meta), entries));
+        let mut tenancy = map.and_then(|map| tenancy_in(shard, head, map));
+        let source =
+            |tenancy, len| SourceFiles { id, kept: self, head, meta, entries: &entries[..len], tenancy };
+        let (mut all, mut previous) = (Vec::new(), head.position);
+        for (nth, entry) in entries.iter().enumerate() {
+            if let Command::Split(step) = &entry.command
+                && let Some(next) = tenancy.and_then(|it| it.take(step, previous))
+            {
+                all.extend(matches!(**step, SplitStep::Cede { .. }).then(|| source(tenancy, nth)));
+                tenancy = Some(next);
+            }
+            previous = entry.position;
+        }
+        all.push(source(tenancy, entries.len()));
+        all
+    }
+
+    /// The range that it had before any split in its log, and the last entry that the heirs of that range must have inherited.
+    pub(crate) fn held_for_heirs(&self, map: &ClusterMap) -> Option<(HashRange, Position)> {
+        let (shard, head) = self.files.shard.zip(self.files.head.as_ref())?;
+        let range = range_in(shard, head, map).filter(|_| map.ranges.of(shard).is_some())?;
+        let saved = self.contents.iter().filter_map(Contents::last_saved).max_by_key(|it| it.index)?;
+        Some((range, self.seal.filter(|it| it.index < saved.index).unwrap_or(saved)))
+    }
+}
+
+/// Files that were set aside, up to an entry that `recover` can start from.
+pub(crate) struct SourceFiles<'a> {
+    pub(crate) id: AsideId,
+    kept: &'a KeptReplica,
+    pub(crate) head: &'a CheckpointHead,
+    meta: Option<&'a Meta>,
+    entries: &'a [Entry],
+    /// After those entries.
+    tenancy: Option<Tenancy>,
+}
+
+impl SourceFiles<'_> {
+    pub(crate) fn shard(&self) -> Option<ShardId> {
+        self.kept.files.shard
+    }
+
+    /// The log that goes on from the checkpoint, if there is one, with its record and how far it is known to be committed.
+    pub(crate) fn log(&self) -> Option<(&Meta, Log, u64)> {
+        let (meta, last) = self.meta.zip(self.entries.last())?;
+        Some((meta, Log::on_disk(self.head.position, self.entries)?, meta.commit.min(last.position.index)))
+    }
+
+    fn ancestry(&self) -> Option<Ancestry> {
+        let Some((_, log, commit)) = self.log() else { return Some(ancestry_in(self.head)) };
+        let (applied, committed) =
+            (self.head.position.index, log.reign_of_update_after(commit).map_or(commit, |it| it.index));
+        Some(State::decode(&self.head.state)?.ancestry_with(&log, applied, committed.max(applied)))
+    }
+
+    /// As if a checkpoint had been written at its last entry.
+    fn relic(&self) -> Option<Relic> {
+        let mut relic = describe_checkpoint(self.shard()?, self.head, self.kept.has_bad_checkpoint)?;
+        (relic.is_set_aside, relic.tenancy) = (true, self.tenancy.or(relic.tenancy));
+        let state = State::decode(&self.head.state)?;
         (relic.tables_version, relic.load_marks) =
             (Some(state.tables.version), state.load_marks.map(|it| it.loaded));
-        if let Some(((meta, log), (_, outlines))) = log.zip(self.files.record.as_ref()) {
+        if let Some((_, log, commit)) = self.log() {
             let pushes_through = |index| {
-                let later = outlines
-                    .iter()
-                    .filter(|it| (head.position.index + 1..=index).contains(&it.position.index));
-                later
+                let earlier = self.entries.iter().filter(|it| it.position.index <= index);
+                earlier
                     .filter(|it| {
                         matches!(it.command, Command::Push(_) | Command::Write(..) | Command::Catalog(_))
                     })
@@ -206,12 +261,25 @@ impl KeptReplica {
             };
             relic.tables_version = relic.tables_version.max(Some(log.tables_version));
             relic.load_marks.iter_mut().for_each(|marks| marks.extend(&log.load_marks));
-            relic.committed_updates = relic.updates + pushes_through(meta.commit);
+            relic.committed_updates = relic.updates + pushes_through(commit);
             relic.updates += pushes_through(u64::MAX);
-            (relic.position, relic.is_committed) = (log.last(), log.last().index <= meta.commit);
+            (relic.position, relic.is_committed) = (log.last(), log.last().index <= commit);
         }
         Some(relic)
     }
+}
+
+/// The seal of the first cession among these entries that comes after the checkpoint.
+fn first_seal(head: &CheckpointHead, outlines: &[Entry]) -> Option<Position> {
+    outlines.iter().find_map(|entry| match &entry.command {
+        Command::Split(step) => match **step {
+            SplitStep::Cede { seal, .. } if seal.index + 1 == entry.position.index => {
+                (seal.index >= head.position.index).then_some(seal)
+            }
+            _ => None,
+        },
+        _ => None,
+    })
 }
 
 /// Whether the record has gone with the shard's checkpoint, and so tells what that holds.

@@ -32,6 +32,8 @@ struct Known {
     claim: Option<Position>,
     /// The range that it was being filled with, as a child that has not opened.
     filling: Option<HashRange>,
+    /// Whether it is a log whose tenancy is not known, and whose entries neither open a child nor push anything.
+    has_only_bequests: bool,
 }
 
 impl Contents {
@@ -46,7 +48,15 @@ impl Contents {
             };
             let filling = filling(state.tenancy(ShardId::CATALOG, None), []);
             let claim = reign.filter(|_| state.updates > 0);
-            Known { replica: head.replica, members: state.members, saved: last, last, claim, filling }
+            Known {
+                replica: head.replica,
+                members: state.members,
+                saved: last,
+                last,
+                claim,
+                filling,
+                has_only_bequests: false,
+            }
         }))
     }
 
@@ -69,7 +79,17 @@ impl Contents {
             _ => last,
         };
         let filling = filling(tenancy, outlines);
-        Self(Some(Known { replica: meta.id, members: meta.members.clone(), saved, last, claim, filling }))
+        let is_own = |it: &Entry| opens(it) || matches!(it.command, Command::Push(_) | Command::Write(..));
+        let has_only_bequests = tenancy.is_none() && !outlines.iter().any(is_own);
+        Self(Some(Known {
+            replica: meta.id,
+            members: meta.members.clone(),
+            saved,
+            last,
+            claim,
+            filling,
+            has_only_bequests,
+        }))
     }
 
     /// Of a whole replica's log, and all that it goes on from. It `is_ready` once it has replayed that log.
@@ -79,11 +99,28 @@ impl Contents {
         let unapplied = view.log().cached_after(view.machine.applied());
         let filling = filling(view.machine.tenancy(view.env), unapplied).filter(|_| is_ready);
         let (replica, members) = (view.meta.id, view.meta.members.clone());
-        Self(Some(Known { replica, members, saved, last, claim: None, filling }))
+        Self(Some(Known { replica, members, saved, last, claim: None, filling, has_only_bequests: false }))
     }
 
     pub(crate) fn of_trace(replica: ReplicaId, Trace { members, proof, .. }: Trace) -> Self {
-        Self(Some(Known { replica, members, saved: proof, last: proof, claim: Some(proof), filling: None }))
+        Self(Some(Known {
+            replica,
+            members,
+            saved: proof,
+            last: proof,
+            claim: Some(proof),
+            filling: None,
+            has_only_bequests: false,
+        }))
+    }
+
+    /// Its last update that may have been acknowledged, or a later entry.
+    pub(super) fn last_saved(&self) -> Option<Position> {
+        self.0.as_ref().map(|it| it.saved)
+    }
+
+    pub(crate) fn has_only_bequests(&self) -> bool {
+        self.0.as_ref().is_some_and(|it| it.has_only_bequests)
     }
 
     pub(crate) fn is_known(&self) -> bool {

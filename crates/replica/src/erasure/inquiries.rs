@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::peer::{Body, Note};
-use embedps_protocol::{Position, ReplicaId, ShardId};
+use embedps_protocol::{HashRange, History, Position, ReplicaId, ShardId};
 use rand::Rng;
 
 use super::Contents;
@@ -53,6 +53,31 @@ impl Inquiries {
     ) -> Verdict {
         let question = env.map.as_ref().and_then(|map| contents.question(map, shard));
         question.map_or(Verdict::Unproven, |it| self.ask((env, out, rng), it))
+    }
+
+    /// Asks the other shards that now own a part of the range which files of this shard had at that entry.
+    ///
+    /// An heir has all that its parent had, unless `recover` has restarted it. Then it must hold the entry, which proves
+    /// something only if that `is_last` of the files.
+    pub(crate) fn ask_heirs(
+        &mut self,
+        (env, out, rng): (&Env, &mut Outbox, &mut impl Rng),
+        shard: ShardId,
+        (range, entry): (HashRange, Position),
+        is_last: bool,
+    ) -> Verdict {
+        let Some(map) = &env.map else { return Verdict::Unproven };
+        let heirs = map.ranges.shares(range).map(|(owner, _)| owner).filter(|it| *it != shard);
+        let verdicts = heirs.map(|heir| {
+            let since = map.shards[heir.0 as usize].members.index;
+            let question = match History::has_begun_between(entry.index, since) {
+                false => Question::of_life(heir),
+                true if is_last => Question { shard: heir, entry, claim: None },
+                true => return Verdict::Unproven,
+            };
+            self.ask((env, out, rng), question)
+        });
+        verdicts.min().unwrap_or(Verdict::Safe)
     }
 
     /// Whether a checkpoint whose pushes are [safe](Verdict::Safe) may go.

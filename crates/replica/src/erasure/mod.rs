@@ -8,6 +8,8 @@
 //! `model/src/erasure.rs` checks these rules.
 //!
 //! A replica's own checkpoint replaces its earlier one, and frees the entries that it covers. That needs no proof.
+//!
+//! All of this is about the rows that the shard still owns. For those that it has ceded, see `node/heirs.rs`.
 
 mod asides;
 mod contents;

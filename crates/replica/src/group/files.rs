@@ -2,13 +2,14 @@
 //! for a copy, and when it ends.
 
 use embedps_protocol::peer::Body;
-use embedps_protocol::{Position, ReplicaId, ShardId};
+use embedps_protocol::{Order, Position, ReplicaId};
 
 use super::Replica;
 use crate::consensus::Log;
 use crate::context::Context;
-use crate::disk::{AsideId, LogOp, Meta};
+use crate::disk::{LogOp, Meta};
 use crate::erasure::{Contents, Proof};
+use crate::machine::with_tenancy_of;
 use crate::stage::{EndReason, Stage};
 use crate::trust::Takeover;
 
@@ -55,6 +56,7 @@ impl Replica {
     pub(super) fn proof_for_log(&self, cx: &Context) -> Option<Proof> {
         match self.log_fate {
             _ if !self.is_whole() || matches!(self.stage, Stage::Copying(_)) => Some(Proof::NoPushes),
+            _ if cx.awaits_heirs.contains(&self.shard) => None,
             LogFate::Held(entry) if entry == self.view(cx).proven_position() => Some(Proof::Members),
             LogFate::Forgotten(_) if cx.asides.has_kept(self.shard, &self.contents(cx)) => {
                 Some(Proof::SetAside)
@@ -100,13 +102,16 @@ impl Replica {
     }
 
     /// A replica that starts from files that were set aside. They stay as they are.
-    pub(crate) fn salvage_aside(cx: &mut Context, shard: ShardId, id: AsideId, takeover: Takeover) -> Self {
-        let mut replica = Self::salvage(cx, shard, None, takeover);
-        let kept = cx.asides.iter().find(|(other, _)| *other == id).and_then(|(_, kept)| kept.parts());
-        let (head, log) = kept.expect("the order has been checked");
-        let (head, mut entries) = (head.clone(), Log::after(head.position));
-        if let Some((Meta { commit, members, .. }, log)) = log {
-            (replica.meta.commit, replica.meta.members, entries) = (*commit, members.clone(), log);
+    pub(crate) fn salvage_aside(cx: &mut Context, order: Order) -> Self {
+        let (shard, mut replica) =
+            (order.shard, Self::salvage(cx, order.shard, None, Takeover::new(order.clone())));
+        let files = cx.asides.source(cx, &order).expect("the order has been checked");
+        let ancestor = files.shard().filter(|it| *it != shard);
+        let head = ancestor.and_then(|it| with_tenancy_of(it, files.head, &order.map));
+        let (id, head) = (files.id, head.unwrap_or_else(|| files.head.clone()));
+        let mut entries = Log::after(head.position);
+        if let Some((Meta { members, .. }, log, commit)) = files.log() {
+            (replica.meta.commit, replica.meta.members, entries) = (commit, members.clone(), log);
         }
         cx.cover("recover starts from a replica that was set aside");
         replica.storage.open_aside(id);

@@ -5,7 +5,7 @@ use embedps_protocol::{
     Address, Claim, HistoryId, Holder, Loss, Member, Membership, Position, ReplicaId, ShardId,
 };
 
-use super::Replica;
+use super::{Replica, Sender};
 use crate::consensus::{is_sound, is_valid_id};
 use crate::context::Context;
 use crate::disk::{CheckpointHead, Origin};
@@ -178,7 +178,9 @@ impl Replica {
         let view = self.view(cx);
         let speaks_for_majority = self.is_whole() && view.are_members_settled() && view.hears_majority();
         if speaks_for_majority && last_update.index <= self.meta.commit && !is_needed {
-            let is_sure = last_update.index == 0 || view.has_entry(last_update);
+            let is_sure = last_update.index == 0
+                || view.has_entry(last_update)
+                || self.machine.state().has_inherited(last_update);
             let (members, pushes) = (self.meta.members.clone(), self.machine.state().updates);
             // A checkpoint may have been copied to another node than that of its replica.
             cx.send(node, self.note_for(cx, id, Body::Dismissed { members, last_update, is_sure, pushes }));
@@ -189,16 +191,21 @@ impl Replica {
     pub(super) fn part_ways(
         &mut self,
         cx: &mut Context,
-        (from, node): (ReplicaId, &Address),
+        (from, sender): (ReplicaId, &Sender),
         shown: (Claim, Option<Position>),
         body: &Body,
     ) -> bool {
+        // One that has gone its own way may still serve, and its node may never take the sender's map.
+        let lacks_map = self.is_parting() && !sender.may_vouch_for(cx, self.shard);
+        let must_wait = lacks_map || cx.awaits_heirs.contains(&self.shard);
         match self.parting.judge_note(view!(self, cx), &mut cx.out, &self.stage, from, shown, body) {
             Reaction::Read => return false,
             Reaction::Ignore => {}
+            // It will be dismissed again.
+            Reaction::GiveWay(_) if must_wait => {}
             Reaction::GiveWay(members) if cx.is_held_by_majority(members) => self.end_as_dismissed(cx),
             Reaction::GiveWay(_) | Reaction::Retire => self.retire(cx),
-            Reaction::Dismiss(last_update) => self.dismiss(cx, (from, node), last_update),
+            Reaction::Dismiss(last_update) => self.dismiss(cx, (from, sender.node), last_update),
         }
         true
     }

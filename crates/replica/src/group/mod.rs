@@ -106,6 +106,13 @@ pub(crate) struct Sender<'a> {
     pub(crate) via: Option<&'a Address>,
 }
 
+impl Sender<'_> {
+    /// Whether its word that the shard holds an entry can be a proof. A newer map may show that the shard has ceded those rows.
+    pub(crate) fn may_vouch_for(&self, cx: &Context, shard: ShardId) -> bool {
+        shard == ShardId::CATALOG || self.map_version <= cx.map_version()
+    }
+}
+
 impl Replica {
     fn new(cx: &mut Context, shard: ShardId, meta: Meta, stage: Stage) -> Self {
         let mut peers = Peers::default();

@@ -25,7 +25,7 @@ impl Replica {
         {
             return;
         }
-        if self.part_ways(cx, (from, sender.node), (committed, last_update), &body) {
+        if self.part_ways(cx, (from, sender), (committed, last_update), &body) {
             return;
         }
         if !self.check_peer(cx, sender.node, committed, &body) {
@@ -81,6 +81,7 @@ impl Replica {
             }
             Body::Members(members) => self.hear_members(cx, members, Holder::Node(sender.node.clone())),
             Body::IsHeld(position) => self.confirm_if_held(cx, from, position),
+            Body::Held(_) if !sender.may_vouch_for(cx, self.shard) => {}
             Body::Held(position) => self.handle_held(cx, position, committed.position),
             Body::Absent | Body::Halted(_) | Body::Dismissed { .. } | Body::Parting { .. } => {}
         }

@@ -179,7 +179,7 @@ impl Leader {
         let map = map.filter(|map| !self.tables.gathers(view.env.now, map, is_idle));
         let earlier = self.tables.proposed.clone();
         let old = earlier.as_ref().map_or(&*state.tables, |it| it.tables());
-        let change = map.and_then(|map| self.tables.follow(state, map));
+        let change = map.and_then(|map| self.tables.follow(view.machine, map));
         let mut commands = match &change {
             Some(Command::TablesOf(_, changes)) => self.shrinker.hold(view, old, &changes.defined),
             _ => Vec::new(),

@@ -7,6 +7,7 @@
 mod admission;
 mod answers;
 mod bounds;
+mod empty_parked;
 mod handover;
 mod impasses;
 mod lost_tables;

@@ -17,7 +17,8 @@ use std::time::Duration;
 use embedps_protocol::{Claim, ClusterMap, Command, Time, Verdict, WriterOp};
 use embedps_table::{Doubt, TableSet};
 
-use crate::machine::State;
+use super::empty_parked::EmptyParked;
+use crate::machine::{Machine, State};
 
 /// So many changes in quick succession go into the log one by one. Later ones are gathered.
 const UNGATHERED_CHANGES: u32 = 16;
@@ -61,13 +62,20 @@ pub(crate) struct Tables {
     pub(super) proposed: Option<Proposed>,
     descent: Option<Descent>,
     burst: Burst,
+    empty_parked: EmptyParked,
     /// Whether any of the [writers](crate::push::writers) may have become a stray since it last looked.
     may_have_strays: bool,
 }
 
 impl Tables {
     pub(super) fn new() -> Self {
-        Self { proposed: None, descent: None, burst: Burst::default(), may_have_strays: true }
+        Self {
+            proposed: None,
+            descent: None,
+            burst: Burst::default(),
+            empty_parked: EmptyParked::default(),
+            may_have_strays: true,
+        }
     }
 
     /// Whether to put [`Self::follow`] off, for more changes to come. That is only while no request could need them.
@@ -89,7 +97,8 @@ impl Tables {
     }
 
     /// The entry that gives the shard the tables of this map, if one is due.
-    pub(super) fn follow(&mut self, state: &State, map: &Arc<ClusterMap>) -> Option<Command> {
+    pub(super) fn follow(&mut self, machine: &Machine, map: &Arc<ClusterMap>) -> Option<Command> {
+        let (state, rows) = (machine.state(), machine.rows());
         let (tables, claim) = (self.at_end(state), self.claim_at_end(state));
         // Once its claim is forgotten it needs the catalog, which may be down, to take the next change.
         // A malformed map can be forgetting its own claim, and to take that again would never end.
@@ -104,7 +113,14 @@ impl Tables {
             return None;
         }
         let descends = claim.is_none_or(|claim| map.judge(&claim) != Verdict::Replaced);
+        let surplus = self
+            .empty_parked
+            .take_surplus((machine.applied(), &state.tables), (rows.measured_index(), rows.usage()));
+        let tables = self.at_end(state);
         let mut next = map.tables_for_shard(tables, descends);
+        if !surplus.is_empty() {
+            next.to_mut().tables.retain(|it| !surplus.contains(&it.id) || map.tables.get(it.id).is_some());
+        }
         for old in state.unreplaced_tables(map, tables) {
             next.to_mut().put(old.in_doubt(Doubt::Parked));
         }

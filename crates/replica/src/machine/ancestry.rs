@@ -1,6 +1,6 @@
 //! What a state keeps, besides its lineage, so that it can be [compared](Ancestry) with another.
 
-use embedps_protocol::{Ancestry, CutOrigin, Lineage, Refusal, Verdict};
+use embedps_protocol::{Ancestry, CutOrigin, Lineage, Position, Refusal, Verdict};
 use embedps_table::Table;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,18 @@ impl State {
     pub(super) fn note_founding(&mut self, index: u64) {
         self.note_entry(index, self.lineage == Lineage::default() && self.updates > 0);
         self.bounds.committed = None;
+    }
+
+    /// Whether a shard that it was split from had this entry by then.
+    pub(crate) fn has_inherited(&self, entry: Position) -> bool {
+        self.lineage.judge_heritage(&self.members.history) == Verdict::Held
+            && self.ancestors.lineages().any(|it| it.reigns_since(entry).is_some())
+    }
+
+    /// For an heir that starts from an ancestor's rows. They may lack pushes from before the split, so it must not tell
+    /// clients that it has inherited all of them.
+    pub(super) fn forget_origin(&mut self) {
+        (self.lineage, self.ancestors, self.updated_reign, self.last_update) = Default::default();
     }
 
     /// With at most so many leaders of each shard.

@@ -82,10 +82,10 @@ impl State {
 
     /// The tables that unmarked loads have replaced in the map. Their rows are all that the shard has of them, so it parks them.
     ///
-    /// A team can leave marks out on purpose. Its quota bounds the rows that it parks so, and this the tables.
+    /// A team can leave marks out on purpose. Its quota bounds the rows that it parks so, and the leader bounds the empty tables.
     pub(crate) fn unreplaced_tables<'a>(&self, map: &ClusterMap, logged: &'a TableSet) -> Vec<&'a Table> {
         let unmarked = self.unmarked_loads(map, logged);
-        if unmarked.is_empty() || logged.tables.iter().filter(|it| it.is_parked()).count() >= MAX_TABLES {
+        if unmarked.is_empty() {
             return Vec::new();
         }
         let is_new = |it: &&Table| logged.in_place(it.id).is_none();

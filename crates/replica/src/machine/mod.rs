@@ -35,7 +35,9 @@ use self::cuts::Cuts;
 pub(crate) use self::room::RowGrowth;
 use self::row_work::RowWork;
 pub use self::state::lineage_in;
-pub(crate) use self::state::{State, ancestry_in, describe_checkpoint, map_in, tables_in};
+pub(crate) use self::state::{
+    State, ancestry_in, describe_checkpoint, map_in, range_in, tables_in, tenancy_in, with_tenancy_of,
+};
 use crate::consensus::Log;
 use crate::context::{Env, Outbox};
 use crate::disk::Ticket;

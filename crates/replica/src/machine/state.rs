@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use embedps_protocol::{
-    Ancestry, Claim, ClusterMap, Level, Lineage, Membership, Position, Relic, ShardId, Tenancy,
+    Ancestry, Claim, ClusterMap, HashRange, Level, Lineage, Membership, Position, Relic, ShardId, Tenancy,
 };
 use embedps_table::{Shrinkings, Table, TableSet};
 use serde::de::DeserializeOwned;
@@ -245,6 +245,29 @@ pub fn lineage_in(head: &CheckpointHead) -> Option<Lineage> {
     let ((_, lineage), _) =
         postcard::take_from_bytes::<(Membership, _)>(take_tenancy(&head.state)?.1).ok()?;
     Some(lineage)
+}
+
+/// As [`State::tenancy`], of a checkpoint.
+pub(crate) fn tenancy_in(shard: ShardId, head: &CheckpointHead, map: &ClusterMap) -> Option<Tenancy> {
+    take_tenancy(&head.state)?.0.or_else(|| map.first_range(shard).map(Tenancy::of))
+}
+
+/// The range whose rows a checkpoint has, or that it is being filled with.
+pub(crate) fn range_in(shard: ShardId, head: &CheckpointHead, map: &ClusterMap) -> Option<HashRange> {
+    match tenancy_in(shard, head, map)? {
+        Tenancy::Owns { range, .. } | Tenancy::Filling { range, .. } => Some(range),
+        Tenancy::Cancelled => None,
+    }
+}
+
+/// This shard's checkpoint, so that another shard can load it. Until a split, the state leaves its range to the shard's number.
+pub(crate) fn with_tenancy_of(
+    shard: ShardId,
+    head: &CheckpointHead,
+    map: &ClusterMap,
+) -> Option<CheckpointHead> {
+    let state = State { tenancy: tenancy_in(shard, head, map), ..State::decode(&head.state)? };
+    Some(CheckpointHead { state: state.encode(), ..head.clone() })
 }
 
 /// The tables of a shard's checkpoint, and the claim of the map that they are from.

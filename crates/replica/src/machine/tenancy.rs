@@ -82,6 +82,9 @@ impl Machine {
         if matches!(self.tenancy(env), Some(Tenancy::Filling { ready: None, .. })) {
             self.state.ancestors = Default::default();
         }
+        if self.tenancy(env).and_then(Tenancy::range).is_some_and(|own| own.first < range.first) {
+            self.state.forget_origin();
+        }
         let ceded = match self.tenancy(env) {
             Some(Tenancy::Owns { range: own, ceded, .. }) if own == range => ceded,
             _ => {

@@ -132,7 +132,9 @@ impl Node {
             replica.handle_note(cx, sender, from, known, body);
         } else if self.cx.placement(shard).is_some() && !matches!(body, Body::Absent) {
             // A node that has yet to hear of a child may be about to found that very replica.
-            self.remains.hear(&self.cx, shard, to, &body);
+            if sender.may_vouch_for(&self.cx, shard) {
+                self.remains.hear(&self.cx, shard, to, &body);
+            }
             let ((lives, history, committed, last_update), body) = (Default::default(), Body::Absent);
             self.cx.send(
                 sender.node,

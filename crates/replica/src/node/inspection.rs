@@ -75,7 +75,7 @@ impl Node {
                     ..self.relic(*shard)?
                 })
             })
-            .chain(self.cx.asides.relics())
+            .chain(self.cx.asides.relics(&self.cx))
     }
 
     /// As [`Self::report`], with what `embedps recover` compares its sources by.
@@ -90,7 +90,7 @@ impl Node {
                 relic.ancestry = self.checkpoints.get(&relic.shard).map(ancestry_in).unwrap_or_default();
             }
         }
-        report.relics.extend(self.cx.asides.relics_with_ancestry());
+        report.relics.extend(self.cx.asides.relics_with_ancestry(&self.cx));
         report
     }
 

@@ -268,6 +268,7 @@ impl Node {
         self.write_map();
         self.gathering.spreading.follow_map(&mut self.cx);
         self.follow_splits(&map);
+        self.review_heirs();
         for (shard, replica) in &mut self.replicas {
             if let Some(placement) = map.placement(*shard) {
                 replica.hear_members(&mut self.cx, placement.members.clone(), Holder::Catalog);

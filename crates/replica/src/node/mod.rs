@@ -6,6 +6,7 @@ mod discovery;
 mod disk_events;
 mod frames;
 mod gathering;
+mod heirs;
 mod hold_ups;
 mod init;
 mod inspection;
@@ -38,6 +39,7 @@ use embedps_table::TableSet;
 
 use self::discovery::Discovery;
 use self::gathering::TreeUplink;
+use self::heirs::HeirChecks;
 use self::hold_ups::HoldUps;
 use self::leader_watchers::LeaderWatchers;
 use self::maps::Maps;
@@ -50,7 +52,6 @@ use self::roll_call::RollCall;
 use crate::catalog::Steward;
 use crate::context::Context;
 use crate::disk::{CheckpointHead, DiskRoom, Found, Record, Ticket};
-use crate::erasure::Proof;
 use crate::given_up::Read;
 use crate::group::Replica;
 use crate::link::CpuTimes;
@@ -90,6 +91,7 @@ pub struct Node {
     /// The newest of those checkpoints that had no log at the start. If all logs are lost, no map may have them.
     salvaged_tables: Option<(TableSet, Option<Claim>)>,
     remains: Remains,
+    heir_checks: HeirChecks,
     discovery: Discovery,
     leader_watchers: LeaderWatchers,
     gathering: TreeUplink,
@@ -156,6 +158,7 @@ impl Node {
             permits: Permits::default(),
             checkpoints: found.checkpoints,
             salvaged_tables,
+            heir_checks: HeirChecks::new(),
             remains: Remains::new(found.traces),
             leader_watchers: LeaderWatchers::default(),
             gathering: TreeUplink::default(),
@@ -191,14 +194,12 @@ impl Node {
         self.cx.env.claim_keys = keys;
     }
 
-    /// Forgets the shard's replica if it has ended. In memory mode its checkpoint needs more proof than its log.
+    /// Forgets the shard's replica if it has ended.
     fn bury(&mut self, shard: ShardId) {
         let Some(fate) = self.replicas.get(&shard).and_then(Replica::fate) else { return };
         self.replicas.remove(&shard);
-        // The disk may still finish a first checkpoint, of which the node would never hear.
-        let has_no_file = !self.checkpoints.contains_key(&shard) && !self.cx.given_up.has_unknown_file(shard);
-        if fate == EndReason::Removed && (has_no_file || !self.cx.is_in_memory(shard)) {
-            self.erase_checkpoint(shard, Proof::Members);
+        if fate == EndReason::Removed {
+            self.erase_dismissed(shard);
         }
     }
 

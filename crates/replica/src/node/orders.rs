@@ -23,6 +23,8 @@ const OVERTAKEN: &str = "That node has just come back, and may have pushes that 
     stopped by now, so run `embedps recover` again, which loses none of those";
 const UNREAD: &str = "would erase what its disk gives errors for, before any other node holds the shard. Mend that \
     disk, or add a node if no rows are left; `--force` erases it";
+const UNKEPT: &str = "cannot set aside its files from before a split, which have rows of other shards. Make room on \
+    that disk or mend it, and run `embedps recover` again";
 const UNHEARD: &str = "Mend the network or stop those nodes, and run `embedps recover` again";
 
 impl Node {
@@ -82,6 +84,14 @@ impl Node {
         if !order.force && order.step != OrderStep::Ask && self.would_erase_unread(&order) {
             return refuse(&format!("{} {UNREAD}", self.cx.address));
         }
+        // The order may know of a split that no map shows yet, and an heir that has answered before may be lost by now.
+        let is_narrowed = order.range.is_some_and(|it| self.range_beyond(shard, it).is_some());
+        if order.step == OrderStep::Begin && is_narrowed && !self.keep_for_heirs(shard) {
+            return match self.cx.asides.is_stuck(shard) {
+                true => refuse(&format!("{} {UNKEPT}", self.cx.address)),
+                false => Err(Decline::Behind),
+            };
+        }
         match self.call_the_roll(&order) {
             Verdict::Pending => return Err(Decline::Behind),
             Verdict::Refuse(why) => {
@@ -108,10 +118,9 @@ impl Node {
         }
         if is_filling && order.source == Source::Snapshot {
             self.with(shard, Replica::end_filling);
-        } else if let Some(id) = self.source_aside(&order) {
+        } else if self.starts_from_aside(&order) {
             self.with(shard, Replica::make_way);
-            self.replicas
-                .insert(shard, Replica::salvage_aside(&mut self.cx, shard, id, Takeover::new(order)));
+            self.replicas.insert(shard, Replica::salvage_aside(&mut self.cx, order));
             self.touched.insert(shard);
         } else if self.replicas.get(&shard).is_some_and(Replica::is_whole) {
             self.with(shard, |replica, cx| replica.take_over(cx, Takeover::new(order)));
@@ -136,7 +145,7 @@ impl Node {
     /// Whether this node has what the order names. If not, says what it has.
     fn check_source(&self, order: &Order) -> Result<(), &'static str> {
         const CHANGED: &str = "no longer has what the plan starts from";
-        if self.source_aside(order).is_some() {
+        if self.starts_from_aside(order) {
             return Ok(());
         }
         if let Some(replica) = self.replicas.get(&order.shard).filter(|replica| replica.is_whole()) {
@@ -172,9 +181,8 @@ impl Node {
         }
     }
 
-    /// The files that the order starts from, if they were set aside.
-    fn source_aside(&self, order: &Order) -> Option<crate::disk::AsideId> {
-        self.cx.asides.source(order.shard, order.source).map(|(id, _)| id)
+    fn starts_from_aside(&self, order: &Order) -> bool {
+        self.cx.asides.source(&self.cx, order).is_some()
     }
 
     /// The first replica of a history takes the place of what this node has. That may read again, and be better.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embedps_protocol::peer::Body;
-use embedps_protocol::{Doubt, Level, Position, ReplicaId, SetAside, ShardId, Time};
+use embedps_protocol::{Doubt, HashRange, Level, Position, ReplicaId, SetAside, ShardId, Time};
 
 use super::Node;
 use crate::context::Context;
@@ -20,6 +20,9 @@ pub(super) struct Remains {
     inquiries: Inquiries,
     /// By shard, the files that are still in their place.
     watches: BTreeMap<ShardId, ErasureCheck>,
+    /// The shards with a checkpoint that could not be read, and whose place a replica with all its pushes has taken. The value
+    /// says whether that replica has been dismissed.
+    unread: BTreeMap<ShardId, bool>,
     /// Of the logs that failed their checks. Members that lack them halt.
     traces: Traces,
     /// By shard, the last checkpoint whose end it has asked the disk for, and that read until it is answered.
@@ -27,9 +30,9 @@ pub(super) struct Remains {
 }
 
 /// The replica that began a checkpoint, and where.
-type Identity = (ReplicaId, Position);
+pub(super) type Identity = (ReplicaId, Position);
 
-fn identity(head: &CheckpointHead) -> Identity {
+pub(super) fn identity(head: &CheckpointHead) -> Identity {
     (head.replica, head.position)
 }
 
@@ -79,6 +82,16 @@ impl Remains {
         verdicts.min().unwrap_or(Verdict::Safe)
     }
 
+    pub(super) fn ask_heirs(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        held: (HashRange, Position),
+        is_last: bool,
+    ) -> Verdict {
+        self.inquiries.ask_heirs((&cx.env, &mut cx.out, &mut cx.rng), shard, held, is_last)
+    }
+
     fn may_do_without_checkpoint(&mut self, cx: &mut Context, shard: ShardId) -> bool {
         self.inquiries.may_do_without_checkpoint((&cx.env, &mut cx.out, &mut cx.rng), shard)
     }
@@ -88,6 +101,7 @@ impl Node {
     /// At each tick.
     pub(super) fn review_remains(&mut self) {
         self.remains.inquiries.tick(&self.cx);
+        self.review_heirs();
         let Some(map) = self.cx.map.clone() else { return };
         let (given_up, heads) = (&self.cx.given_up, self.checkpoints.keys().copied());
         let shards = heads
@@ -98,6 +112,7 @@ impl Node {
         self.remains.watches.retain(|shard, _| shards.contains(shard) || orphans.contains(shard));
         orphans.into_iter().for_each(|shard| _ = self.remains.watch(&mut self.cx, shard));
         shards.into_iter().for_each(|shard| self.review_place(shard));
+        self.review_unread();
         self.review_retiring();
         self.review_asides();
         // Release 0.4.0 would erase a replica's files, and reuse the log that they need. It refuses a folder with this floor.
@@ -132,7 +147,7 @@ impl Node {
     }
 
     /// A start reads only the head of a checkpoint. This has the disk find its end, and says whether that is still under way.
-    fn is_reading_end(&mut self, shard: ShardId) -> bool {
+    pub(super) fn is_reading_end(&mut self, shard: ShardId) -> bool {
         let Some(head) = self.checkpoints.get(&shard).filter(|it| it.end.is_none()) else { return false };
         if let Some((_, read)) = self.remains.end_reads.get(&shard).filter(|(of, _)| *of == identity(head)) {
             return read.is_some();
@@ -195,13 +210,16 @@ impl Node {
         // A new replica keeps the checkpoint until it has written its own.
         let is_vacant = !self.replicas.contains_key(&shard);
         let is_wanted = !is_vacant || is_listed || listed.is_some_and(|it| it.target.contains(&cx.address));
-        let verdict =
-            if is_member { Verdict::Held } else { self.remains.judge(&mut self.cx, shard, left.iter()) };
+        // An old log may no longer go with the checkpoint, which alone shows that the child never opened. The checkpoint then decides.
+        let is_moot =
+            |record: &&Contents| is_abandoned && record.has_only_bequests() && !self.has_unknown_file(shard);
+        let judged = left.record.as_ref().filter(|it| !is_moot(it)).into_iter().chain(&left.checkpoint);
+        let verdict = if is_member { Verdict::Held } else { self.remains.judge(&mut self.cx, shard, judged) };
         let is_in_hand = !is_vacant || (is_listed && !left.iter().all(Contents::is_known));
         if (verdict != Verdict::Unproven || is_in_hand) && !self.cx.asides.is_stuck(shard) {
             self.remains.watches.entry(shard).and_modify(|it| it.alarm_at = self.cx.now + PATIENCE);
         }
-        if verdict != Verdict::Safe {
+        if verdict != Verdict::Safe || self.cx.awaits_heirs.contains(&shard) {
             return;
         }
         // Without the record, nothing would tell what an unreadable one holds.
@@ -214,11 +232,35 @@ impl Node {
         self.erase_record(shard, Proof::Members);
     }
 
+    /// The members have dismissed the shard's replica. In memory mode its checkpoint needs more proof than its log.
+    pub(super) fn erase_dismissed(&mut self, shard: ShardId) {
+        let is_unread = self.remains.unread.get_mut(&shard).map(|it| *it = true).is_some();
+        // The disk may still finish a first checkpoint, of which the node would never hear.
+        let has_file =
+            self.checkpoints.contains_key(&shard) || self.cx.given_up.has_unknown_file(shard) || is_unread;
+        if !(has_file && self.cx.is_in_memory(shard)) {
+            self.erase_checkpoint(shard, Proof::Members);
+        }
+    }
+
+    /// Such a checkpoint may read again after a restart, and be the best that `recover` could find.
+    fn review_unread(&mut self) {
+        self.remains.unread.retain(|shard, _| !self.checkpoints.contains_key(shard));
+        let dismissed =
+            self.remains.unread.iter().filter(|(shard, it)| **it && !self.replicas.contains_key(shard));
+        for shard in Vec::from_iter(dismissed.map(|(shard, _)| *shard)) {
+            if self.remains.may_do_without_checkpoint(&mut self.cx, shard) {
+                self.erase_checkpoint(shard, Proof::Members);
+            }
+        }
+    }
+
     /// Their disks may lack room for a last checkpoint, so the node asks whether that is needed.
     fn review_retiring(&mut self) {
         let overdue = self.replicas.iter().filter(|(_, it)| it.is_overdue_to_retire(&self.cx));
         for (shard, contents) in Vec::from_iter(overdue.map(|(shard, it)| (*shard, it.contents(&self.cx)))) {
             if self.remains.judge(&mut self.cx, shard, [&contents].into_iter()) == Verdict::Safe
+                && !self.cx.awaits_heirs.contains(&shard)
                 && self.remains.may_do_without_checkpoint(&mut self.cx, shard)
             {
                 self.with(shard, Replica::end_as_dismissed);
@@ -231,7 +273,9 @@ impl Node {
         let mut safe = Vec::new();
         for (id, kept) in asides.iter_mut() {
             let Some(shard) = kept.files.shard else { continue };
-            let verdict = self.remains.judge(cx, shard, kept.contents.iter());
+            let held = cx.map.as_ref().and_then(|map| kept.held_for_heirs(map));
+            let of_heirs = held.map_or(Verdict::Safe, |it| self.remains.ask_heirs(cx, shard, it, true));
+            let verdict = self.remains.judge(cx, shard, kept.contents.iter()).min(of_heirs);
             if verdict != Verdict::Unproven {
                 kept.alarm_at = cx.now + PATIENCE;
             }
@@ -258,6 +302,9 @@ impl Node {
             let checkpoint = self.checkpoints.get(&shard).map(Contents::of_checkpoint);
             return self.set_aside(shard, LeftoverFiles { record: Some(own), checkpoint });
         }
+        if self.cx.awaits_heirs.contains(&shard) {
+            return;
+        }
         let left = self.left(shard);
         let view = self.replicas[&shard].view(&self.cx);
         // A replica that `recover` has loaded from the checkpoint has all its pieces, though its lineage ends at the head.
@@ -273,14 +320,21 @@ impl Node {
         {
             self.erase_checkpoint(shard, proof);
         }
+        if self.remains.unread.contains_key(&shard) || self.cx.given_up.has_failed_read(shard) {
+            self.remains.unread.insert(shard, false);
+        }
         self.cx.asides.forget_place(shard);
         self.with(shard, |replica, _| replica.take_place(proof));
     }
 
     fn set_aside(&mut self, shard: ShardId, left: LeftoverFiles) {
+        self.keep_files(shard, left.record.is_some(), left.iter().cloned().collect());
+    }
+
+    pub(super) fn keep_files(&mut self, shard: ShardId, with_log: bool, contents: Vec<Contents>) {
         let Context { env, out, disk, asides, rng, .. } = &mut self.cx;
         let id = || AsideId(crate::nonce::nonce(rng));
-        asides.keep((env, out, disk), (shard, left.record.is_some()), left.iter().cloned().collect(), id);
+        asides.keep((env, out, disk), (shard, with_log), contents, id);
     }
 
     pub(super) fn handle_set_aside(&mut self, shard: ShardId, id: AsideId, kept: Option<Aside>) {
@@ -303,6 +357,7 @@ impl Node {
 
     pub(super) fn erase_checkpoint(&mut self, shard: ShardId, proof: Proof) {
         self.checkpoints.remove(&shard);
+        self.remains.unread.remove(&shard);
         self.cx.given_up.forget_checkpoint(shard);
         erase(&mut self.cx.out, &mut self.cx.disk, Files::Checkpoint(shard), proof);
     }

@@ -215,7 +215,8 @@ impl Checkpoints {
         Some(piece)
     }
 
-    /// `synced` is how far the log is synced, or `None` while the term, the vote or the members are not.
+    /// `synced` is how far the log is synced, or `None` while the term, the vote or the members are not, or the last checkpoint
+    /// must stay.
     pub(super) fn poll(
         &mut self,
         has_credit: bool,

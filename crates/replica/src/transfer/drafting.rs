@@ -90,7 +90,8 @@ impl Checkpoints {
     }
 
     pub(crate) fn advance(&mut self, view: &View, out: &mut Outbox, transfers: &mut Transfers) {
-        let synced = view.is_meta_synced().then_some(view.log().synced);
+        let may_finish = view.is_meta_synced() && !view.env.awaits_heirs.contains(&view.shard());
+        let synced = may_finish.then_some(view.log().synced);
         let scale = if self.is_hurrying() { view.env.threads_per_shard().min(MAX_PIECE_SCALE) } else { 1 };
         let max_bytes = view.env.limits.piece_bytes * scale;
         let room = || room_for_piece(&transfers.checkpoint_room, view, MAX_PIECES_IN_FLIGHT * max_bytes);

@@ -115,7 +115,8 @@ impl Parting {
         }
         let is_stranger = !view.meta.members.contains(from) && view.meta.halted.is_none();
         if let Body::Parting { last_update, is_sure } = *body {
-            let is_held = !view.lacks_entry(&view.claim_at(last_update));
+            let is_held = !view.lacks_entry(&view.claim_at(last_update))
+                || view.machine.state().has_inherited(last_update);
             if is_held && is_stranger {
                 return Reaction::Dismiss(last_update);
             }

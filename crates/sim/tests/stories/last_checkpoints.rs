@@ -65,6 +65,21 @@ fn a_paused_node_keeps_its_checkpoint_until_a_successor_has_one() {
     replace_the_last_with_a_checkpoint(World::pause, World::resume);
 }
 
+/// Its log spoke for it, and went when a new replica took its place. That one has found no room for a checkpoint of its own.
+#[test]
+fn a_checkpoint_that_could_not_be_read_is_kept_until_a_successor_has_one() {
+    let rebuild_and_pause = |world: &mut World, node| {
+        world.stop(node);
+        assert!(world.run_until(ms(30_000), |world| !world.running().contains(&node)));
+        world.set_unreadable(node, Some(SHARD));
+        world.set_disk(node, DiskHealth::Cramped);
+        world.start(node);
+        await_voter(world, node);
+        world.pause(node);
+    };
+    replace_the_last_with_a_checkpoint(rebuild_and_pause, World::resume);
+}
+
 /// A disk that fills up keeps the checkpoint that it had.
 #[test]
 fn the_newest_checkpoint_does_not_give_way_to_old_ones_on_full_disks() {

@@ -872,3 +872,11 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5220: A factor in a `plain=True` step missed the rows (K15)](5220-a-factor-in-a-declared-step.md)
 - [5221: A stand-in's size is right for TorchRec's configs, and otherwise still unknown (K14)](5221-a-stand-ins-size.md)
 - [5222: Clipping by a layer's names, and a cast layer, escaped their checks (K16)](5222-two-checks-with-gaps.md)
+- [5230: A failed resume of Lightning replaced its checkpoint with untrained layers](5230-a-failed-resume-replaced-its-checkpoint.md)
+- [5231: A batch that was read ahead still counted twice (W112)](5231-a-short-rollback-still-counted-a-batch-twice.md)
+- [5232: A saved rate came back under a fresh warm-up, and a new peak was ignored (W108)](5232-a-saved-rate-under-a-fresh-warm-up.md)
+- [5233: TorchRec's warm-up around a `CombinedOptimizer` lost its place](5233-a-warm-up-of-combined-optimizers-began-again.md)
+- [5234: Lightning's `test` raised on several ranks](5234-lightning-could-not-test-on-two-ranks.md)
+- [5235: A group that the loop had added could not resume with its scheduler](5235-an-added-group-could-not-resume.md)
+- [5236: `load_best_model_at_end` inside `keep_rows` raised after all training](5236-the-best-model-raised-after-all-training.md)
+- [5237: A renamed layer passed beside a replaced feature](5237-a-renamed-layer-beside-a-replaced-feature.md)

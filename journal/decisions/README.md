@@ -295,3 +295,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [5030: A job that reads offsets goes back after `recover`](5030-offsets-after-recover.md)
 - [5200: Trainers delete last, and take the rows back last](5200-trainers-save-and-load-in-order.md)
 - [5201: An optimizer and its schedulers are loaded as one](5201-an-optimizer-and-its-scheduler-are-one.md)
+- [5230: Two refusals stay, after a second reading](5230-two-refusals-that-stay.md)

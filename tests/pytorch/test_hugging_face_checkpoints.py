@@ -55,6 +55,13 @@ def test_the_best_model_has_its_rows(models, tmp_path):
     assert os.listdir(tmp_path / "ours") == ["checkpoint-2"]
 
 
+def test_the_best_model_is_refused_inside_keep_rows_before_any_training(models, tmp_path):
+    trainer = ours(models, tmp_path, load_best_model_at_end=True)
+    with keep_rows(new_batches=True), pytest.raises(ValueError, match="load_best_model_at_end"):
+        trainer.train()
+    assert torch.equal(models.rows(), models.first_rows)
+
+
 def test_the_checkpoint_on_sigterm_has_rows(models, tmp_path):
     class Preempt(transformers.TrainerCallback):
         def on_pre_optimizer_step(self, args, state, control, **_):

@@ -14,7 +14,7 @@ pytest.importorskip("lightning")
 
 import lightning
 import torch
-from lightning.pytorch.callbacks import BaseFinetuning, ModelCheckpoint
+from lightning.pytorch.callbacks import BaseFinetuning, ModelCheckpoint, OnExceptionCheckpoint
 from lightning.pytorch.plugins.environments import TorchElasticEnvironment
 from lightning.pytorch.tuner import Tuner
 from torch import distributed
@@ -22,6 +22,7 @@ from torch.utils.data import DataLoader
 
 from embedps.torch import Embedding, keep_rows
 from embedps.torch.lightning import CheckpointIO
+from jobs import Crash
 from test_trainers import LR, SAMPLES, models  # noqa: F401
 from torch_loops import on_two_ranks, sums
 
@@ -110,9 +111,12 @@ def resume_on_two(rank, address, name, folder):
             trainer.fit(Job(Counter(table)), DataLoader(SAMPLES, 2), ckpt_path=checkpoint)
             distributed.barrier()
             assert table.changes().rows.item() == 2 * epochs
+        distributed.barrier()
+        trainer.test(trainer.lightning_module, DataLoader(SAMPLES, 2), ckpt_path=folder / "epoch=0.ckpt")
+        assert table.changes().rows.item() == 2
 
 
-def test_two_ranks_resume(cluster, name, tmp_path):
+def test_two_ranks_resume_and_test(cluster, name, tmp_path):
     on_two_ranks(resume_on_two, tmp_path, cluster.address, name, tmp_path)
 
 
@@ -173,6 +177,45 @@ def test_a_checkpoint_that_does_not_fit_changes_nothing(client, name, tmp_path, 
     assert count(client, name) == 3
 
 
+class WithBias(Job):
+    """Each step adds `1` to the bias too."""
+
+    def __init__(self, table):
+        super().__init__(Counter(table))
+        self.bias = torch.nn.Parameter(torch.zeros(1))
+
+    def training_step(self, batch):
+        return super().training_step(batch) - self.bias.sum() / LR
+
+
+@pytest.mark.parametrize("hook", ["prepare_data", "configure_model", "on_load_checkpoint", "on_fit_start"])
+def test_a_trainer_that_fails_to_start_saves_nothing(client, name, tmp_path, hook):
+    def start():
+        callbacks = [OnExceptionCheckpoint(tmp_path)]
+        return new_trainer(tmp_path, 3, client, callbacks=callbacks), WithBias(sums(client, name))
+
+    def crash(*_):
+        raise Crash
+
+    trainer, job = start()
+    job.on_train_epoch_start = lambda: trainer.current_epoch == 2 and crash()
+    with pytest.raises(Crash):
+        trainer.fit(job, ONE_BATCH)
+    before = (file := tmp_path / "on_exception.ckpt").read_bytes()
+
+    trainer, job = start()
+    setattr(job, hook, crash)
+    with pytest.raises(Crash):
+        trainer.fit(job, ONE_BATCH)
+    with pytest.raises(embedps.SnapshotError, match="nothing was saved"):
+        trainer.save_checkpoint(file)
+    assert file.read_bytes() == before
+
+    trainer, job = start()
+    trainer.fit(job, ONE_BATCH)
+    assert job.bias.item() == pytest.approx(count(client, name)) and count(client, name) >= 2
+
+
 def test_rows_are_deleted_only_after_the_new_file_is_synced(client, name, tmp_path, monkeypatch):
     trainer, _ = fit(client, name, tmp_path, 1)
     old, synced, fsync = set(tmp_path.glob("rows/step-*")), [], os.fsync
@@ -213,19 +256,18 @@ def test_finetuning_unfreezes_a_table(client, name, tmp_path):
 
 
 def fit_in_forks(address, name, folder):
-    class WithBias(Job):
-        def training_step(self, batch):
-            return super().training_step(batch) - self.bias.sum() / LR
-
     with embedps.connect(address, PATIENCE_S) as client:
-        job = WithBias(Counter(sums(client, name)))
-        job.bias = torch.nn.Parameter(torch.zeros(1))
+        job = WithBias(sums(client, name))
         trainer = new_trainer(folder, 3, client, devices=2, strategy="ddp_fork")
         trainer.fit(job, DataLoader(SAMPLES[:2]))
         assert (job.bias.item(), job.model.rows.table.changes().rows.item()) == pytest.approx((3, 3))
         trainer.save_checkpoint(folder / "final.ckpt")
-        for file, steps in ("epoch=0.ckpt", 1), ("final.ckpt", 3):
-            new_trainer(folder, 3, client).test(job, ONE_BATCH, ckpt_path=folder / file)
+        for tester, file, steps in (
+            (trainer, "epoch=0.ckpt", 1),
+            (new_trainer(folder, 3, client), "final.ckpt", 3),
+            (new_trainer(folder, 3, client), "epoch=0.ckpt", 1),
+        ):
+            tester.test(job, ONE_BATCH, ckpt_path=folder / file)
             assert (job.bias.item(), count(client, name)) == pytest.approx((steps, steps))
 
 

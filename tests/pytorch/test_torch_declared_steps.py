@@ -59,6 +59,17 @@ def lion(parameter: Any, state: Any, group: Any) -> None:
     parameter.add_(state["mean"].sign(), alpha=-0.1)
 
 
+def test_a_momentum_in_the_code_is_refused_until_the_group_has_it(counter: Embedding) -> None:
+    """Nothing else tells it from a loss scale."""
+    optimizer = attach(Custom(counter.parameters(), lambda p, state, _: lion(p, state, {})), plain=True)
+    with pytest.raises(RuntimeError, match="keep that in the group"):
+        train(optimizer, counter, 1)
+    optimizer.zero_grad()
+    optimizer.param_groups[0]["betas"] = 0.9, 0.99
+    train(optimizer, counter, 1)
+    assert row(counter) == -5
+
+
 def heavy_ball(parameter: Any, state: Any, group: Any) -> None:
     momentum = group.setdefault("momentum", 0.9)
     state["sum"] = state.get("sum", parameter.grad.clone()).mul_(momentum).add_(parameter.grad)

@@ -1,5 +1,7 @@
 """A batch that was read ahead before a roll-back counts once. Batch n adds 1 to row n."""
 
+from contextlib import nullcontext
+
 import pytest
 
 import embedps
@@ -7,24 +9,26 @@ import embedps
 pytest.importorskip("torch")
 
 import torch
+from torch.utils.data import DataLoader
 
 from embedps.torch import Checkpoints, Embedding, TrainPipeline, prefetch
 from torch_loops import sums
 
 
 class Job(torch.nn.Module):
-    """It has saved at step 2, and has trained 4 steps. Its stream can be moved."""
+    """It has saved at step 2, and has trained up to `end`. Its stream can be moved."""
 
-    def __init__(self, client, name, folder, reader):
+    def __init__(self, client, name, folder, reader, end=4, depth=1):
         super().__init__()
         self.client, self.rows, self.reader = client, Embedding(sums(client, name)), reader
         self.optimizer = torch.optim.SGD(self.parameters(), 1.0)
-        self.pipeline = TrainPipeline(self, self.optimizer, "cpu", ids=lambda ids: {self.rows: ids})
+        self.options = {"ids": lambda ids: {self.rows: ids}, "depth": depth}
+        self.pipeline = TrainPipeline(self, self.optimizer, "cpu", **self.options)
         self.checkpoints = Checkpoints(folder, client, self, self.optimizer)
         self.open(self.checkpoints.resume())
         self.take(range(2))
         self.checkpoints.save(2)
-        self.take(range(2, 4))
+        self.take(range(2, end))
 
     def forward(self, ids):
         return -self.rows(ids).sum(1), None
@@ -36,11 +40,11 @@ class Job(torch.nn.Module):
                 yield torch.tensor([self.next - 1])
 
         self.next = start
-        self.batches = prefetch(read(), lambda ids: {self.rows: ids}) if self.reader == "prefetch" else read()
+        self.batches = prefetch(read(), **self.options) if self.reader == "prefetch" else read()
 
     def take(self, steps):
         for step in steps:
-            with self.client.batch(step):
+            with self.client.batch(step) if self.client._connection.batches.writer else nullcontext():
                 if self.reader == "pipeline":
                     self.pipeline.progress(self.batches)
                 else:
@@ -67,13 +71,40 @@ def test_a_new_iterator_replaces_what_was_read(job, call):
     assert job.counts() == [1] * 6 + [0]
 
 
-def test_an_iterator_that_was_moved_back_is_refused(job):
-    job.next = job.checkpoints.roll_back()
+@pytest.mark.parametrize("reader", ["pipeline", "prefetch"])
+@pytest.mark.parametrize(
+    ("is_numbered", "end", "depth"), [(True, 4, 1), (True, 3, 1), (True, 2, 1), (True, 5, 4), (False, 4, 1)]
+)
+def test_an_iterator_that_was_moved_back_is_refused(cluster, name, tmp_path, reader, is_numbered, end, depth):
+    with embedps.connect(cluster.address, writer=name if is_numbered else None) as client:
+        job = Job(client, name, tmp_path, reader, end, depth)
+        job.next = job.checkpoints.roll_back()
+        with pytest.raises(RuntimeError, match="read ahead"):
+            job.take([2])
+        job.open(2)
+        job.take(range(2, 6))
+        assert job.counts() == [1] * 6 + [0]
+
+
+def test_a_loader_with_persistent_workers_begins_again(client, name, tmp_path):
+    """It gives the same iterator each time."""
+    job, order = Job(client, name, tmp_path, "pipeline"), []
+    loader = DataLoader(torch.arange(7), 1, sampler=order, num_workers=1, persistent_workers=True)
+    for end in 5, 6:
+        order[:] = range(job.checkpoints.roll_back(), 7)
+        job.batches = iter(loader)
+        job.take(range(2, end))
+    assert job.counts() == [1] * 6 + [0]
+
+
+def test_a_pipeline_knows_its_old_batches_after_an_error_of_the_loader(client, name, tmp_path):
+    job = Job(client, name, tmp_path, "pipeline", depth=2)
+    job.next = None
+    with pytest.raises(TypeError):
+        job.take([4])
+    job.checkpoints.roll_back()
     with pytest.raises(RuntimeError, match="read ahead"):
         job.take([2])
-    job.open(2)
-    job.take(range(2, 6))
-    assert job.counts() == [1] * 6 + [0]
 
 
 def test_an_iterator_may_go_on_past_the_bad_steps(job):

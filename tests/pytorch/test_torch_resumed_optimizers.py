@@ -1,6 +1,7 @@
 """An optimizer and its schedulers are loaded as one, and whatever cannot be loaded leaves the rows alone."""
 
 import copy
+from functools import partial
 
 import pytest
 
@@ -10,7 +11,7 @@ pytest.importorskip("torch")
 
 from torch import nn
 from torch.optim import SGD, Adam
-from torch.optim.lr_scheduler import CosineAnnealingLR, ExponentialLR, LinearLR, OneCycleLR
+from torch.optim.lr_scheduler import CosineAnnealingLR, CyclicLR, ExponentialLR, LinearLR, OneCycleLR
 
 from embedps.torch import Checkpoints
 from embedps.torch._checkpoints.optimizers import Optimizers
@@ -21,12 +22,12 @@ from torch_loops import sums
 class Life:
     """Of a job without a writer, which goes back to its checkpoint at each start."""
 
-    def __init__(self, client, name, folder, build, schedules=None, keys="a"):
+    def __init__(self, client, name, folder, build, schedules=None, keys="a", **options):
         self.model = Model({it: sums(client, name + it) for it in keys})
         self.optimizer = build(self.model)
         self.schedulers = {key: it(self.optimizer) for key, it in (schedules or {}).items()}
         self.checkpoints = Checkpoints(
-            folder / name, client, self.model, self.optimizer, extra=self.schedulers
+            folder / name, client, self.model, self.optimizer, extra=self.schedulers, **options
         )
 
     def train(self, end):
@@ -75,9 +76,10 @@ def keyed(model, lr):
     )
 
 
-def warmed_up(model, lr):
+def warmed_up(model, lr, is_combined=False):
     optim = pytest.importorskip("torchrec.optim")
     inner = optim.KeyedOptimizerWrapper(dict(model.named_parameters()), lambda it: Adam(it, lr))
+    inner = keyed(model, lr) if is_combined else inner
     return optim.WarmupOptimizer(inner, [optim.WarmupStage(optim.WarmupPolicy.LINEAR, 5, 0.1)], lr)
 
 
@@ -126,6 +128,15 @@ def test_without_its_scheduler_an_optimizer_has_the_programs_rate(life, kind):
     assert last.optimizer.param_groups[0].get("steps") == (8 if kind == "own state" else None)
 
 
+def test_a_warm_up_of_combined_optimizers_goes_on_and_back(life):
+    build = partial(warmed_up, lr=0.1, is_combined=True)
+    expected = (straight := life(build, job="straight")).train(6)
+    life(build).train(3)
+    assert life(build).train(6) == expected[3:]
+    straight.checkpoints.roll_back(step=0)
+    assert straight.train(6) == expected
+
+
 def test_a_scheduler_of_any_class_brings_its_rate_and_no_other_setting(life):
     class Halving:
         def __init__(self, optimizer):
@@ -147,6 +158,28 @@ def test_a_roll_back_leaves_the_rate_of_a_scheduler_that_is_not_saved(life):
     job.train(3)
     job.checkpoints.roll_back(step=0)
     assert job.optimizer.param_groups[0]["lr"] == pytest.approx(1)
+
+
+def test_a_saved_rate_is_not_given_to_a_scheduler_that_begins_again(life):
+    life(lambda it: SGD(it.parameters(), 1.0), {"decay": decay}).train(2)
+    job = life(lambda it: SGD(it.parameters(), 1.0), {"decay": decay})
+    job.schedulers["unsaved"] = warm_up(job.optimizer)
+    with pytest.raises(ValueError, match=r"its schedulers \['LinearLR'\] would not"):
+        job.train(3)
+
+
+def test_a_group_that_the_loop_has_added_goes_on_with_its_schedule(life):
+    def start(is_restart):
+        job = life(lambda it: SGD(it.rows.parameters(), 1.0), {"decay": decay})
+        if not is_restart:
+            job.checkpoints.resume()
+            job.checkpoints.resume = lambda: 0
+        job.optimizer.add_param_group({"params": job.model.dense.parameters(), "lr": 0.5})
+        return job
+
+    start(is_restart=False).train(2)
+    (job := start(is_restart=True)).train(3)
+    assert [it["lr"] for it in job.optimizer.param_groups] == [1 / 8, 1 / 16]
 
 
 def in_groups(model):
@@ -173,10 +206,12 @@ def test_a_part_of_a_schedule_is_not_loaded(life, schedules, keys, message):
         life(in_groups, schedules, keys=keys).train(3)
 
 
-def test_another_peak_and_a_scheduler_without_its_optimizer_are_refused(life, client, tmp_path):
-    life(in_groups, {"one": lambda it: OneCycleLR(it, 1.0, 9)}).train(2)
+@pytest.mark.parametrize("cycle", [OneCycleLR, lambda it, peak, steps: CyclicLR(it, 0.01, peak, steps)])
+def test_another_peak_and_a_scheduler_without_its_optimizer_are_refused(life, client, tmp_path, cycle):
+    for end in 1, 2:
+        life(in_groups, {"one": lambda it: cycle(it, 1.0, 9)}).train(end)
     with pytest.raises(ValueError, match="another rate"):
-        (job := life(in_groups, {"one": lambda it: OneCycleLR(it, 0.5, 9)})).train(3)
+        (job := life(in_groups, {"one": lambda it: cycle(it, 0.5, 9)})).train(3)
     with pytest.raises(ValueError, match="give Checkpoints that too"):
         Checkpoints(tmp_path, client, job.model, extra=job.schedulers)
 
@@ -207,8 +242,10 @@ def test_a_roll_back_that_cannot_load_changes_nothing(client, name, tmp_path, re
     assert average.weight == 1 and job.checkpoints.save(4)
 
 
-@pytest.mark.parametrize("change", ["a table is frozen", "a table is added", "its module is renamed too"])
-def test_a_renamed_layer_is_refused(life, change):
+@pytest.mark.parametrize(
+    "change", ["a table is frozen", "a table is added", "a table is replaced", "its module is renamed too"]
+)
+def test_a_renamed_layer_is_refused(life, name, change):
     def renamed(model):
         model.top = model.dense
         del model.dense
@@ -219,5 +256,13 @@ def test_a_renamed_layer_is_refused(life, change):
         return SGD(model.parameters(), 1.0)
 
     life(lambda it: SGD(it.parameters(), 1.0), keys="ab").train(2)
+    keys = {"a table is added": "abc", "a table is replaced": "ac"}.get(change, "ab")
+    # A frozen table would be refused first, unless it is named.
+    options = {"tables": [name + it for it in keys]} if "frozen" in change else {}
     with pytest.raises(embedps.SnapshotError, match="old names"):
-        life(renamed, keys="abc" if "added" in change else "ab").checkpoints.resume()
+        life(renamed, keys=keys, **options).checkpoints.resume()
+
+
+def test_a_feature_comes_and_another_goes_in_two_restarts(life):
+    life(in_groups, keys="ab").train(2)
+    assert [life(in_groups, keys=it).checkpoints.resume() for it in ("abc", "ac")] == [2, 2]

@@ -72,8 +72,14 @@ class Batch:
 
 
 def test_a_spike_that_was_rolled_back_and_cleared_is_not_pushed(
-    client: embedps.Client, counter: Embedding, tmp_path: Path
+    cluster: Cluster, name: str, tmp_path: Path
 ) -> None:
+    """The later number tells that the loop goes on with its data."""
+    with embedps.connect(cluster.address, PATIENCE_S, writer=name) as client:
+        roll_a_spike_back(client, Embedding(sums(client, name)), tmp_path)
+
+
+def roll_a_spike_back(client: embedps.Client, counter: Embedding, tmp_path: Path) -> None:
     def refuse_first_spike(*_: Any) -> None:
         if nn.utils.clip_grad_norm_(model.parameters(), float("inf")) > 100:
             hook.remove()
@@ -92,9 +98,10 @@ def test_a_spike_that_was_rolled_back_and_cleared_is_not_pushed(
     )
     save({"model": model}, tmp_path, client).result(PATIENCE_S)
     nn.init.constant_(head.weight, 1e6)
-    with pytest.raises(OverflowError):
+    with pytest.raises(OverflowError), client.batch(client.resume(counter.table)):
         pipeline.progress(batches)
     load({"model": model}, tmp_path, client)
     optimizer.zero_grad()
-    pipeline.progress(batches)
+    with client.batch(client.resume(counter.table) + 1):
+        pipeline.progress(batches)
     assert saved(client, counter) == -1

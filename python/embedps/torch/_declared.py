@@ -70,7 +70,10 @@ class Watch:
         factors, result = _factors.follow(operation, operands, options, self._stand_in)
         for it in factors:
             if not _factors.is_of_update_rule(it, self._optimizer, self._group):
-                self.refuse(f"{name} for a factor of {it:g}, which is not the optimizer's lr or momentum,")
+                self.refuse(
+                    f"{name} for a factor of {it:g}, which is not the optimizer's lr or momentum (if it "
+                    "comes from a momentum, keep that in the group as 'momentum' or 'betas'),"
+                )
         return result
 
     def refuse(self, name: str) -> NoReturn:

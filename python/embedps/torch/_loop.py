@@ -34,7 +34,7 @@ def prefetch(
     A lookup of an ID that `ids` did not name warns, and pulls as usual. So do, with no warning,
     an evaluation that follows the batch's step, a lookup whose rows would lack more than `depth` steps, and
     any lookup once the client has made a restore, or has heard of one. After a roll-back, call it anew:
-    a step raises if it would give a batch that was read before then an earlier number.
+    a step raises for a batch that was read before then, unless its number is past the discarded ones.
 
     Args:
         batches: A `DataLoader`, or any iterable. Call `prefetch` anew for each epoch. It reads ahead, so
@@ -65,7 +65,7 @@ def with_pulls(
 ) -> Generator[tuple[Batch, Pulls], None, None]:
     if depth < 1:
         raise ValueError(f"depth must be at least 1, not {depth}")
-    ahead: deque[tuple[Batch, Pulls, dict[Link, tuple[Place, int]]]] = deque()
+    ahead: deque[tuple[Batch, Pulls, Place]] = deque()
     earlier: deque[Buffers] = deque(maxlen=depth)
     for batch in batches:
         given = ids(batch)
@@ -74,8 +74,7 @@ def with_pulls(
             buffers.refuse_reuse(last)
         earlier.append(last)
         pulls = _start_pulls(given)
-        places = {it: (Place(it.tables), it.connection.batches.reached(it.tables[0].name)) for it in pulls}
-        ahead.append((batch, pulls, places))
+        ahead.append((batch, pulls, Place(it for link in pulls for it in link.tables)))
         if len(ahead) > depth:
             yield from _serve(*ahead.popleft(), depth)
         for buffers in earlier:
@@ -119,19 +118,18 @@ def _hand_over(pulls: Pulls, depth: int) -> None:
         prefetched.begin(depth)
 
 
-def _serve(
-    batch: Batch, pulls: Pulls, places: dict[Link, tuple[Place, int]], depth: int
-) -> Iterator[tuple[Batch, Pulls]]:
+def _serve(batch: Batch, pulls: Pulls, place: Place, depth: int) -> Iterator[tuple[Batch, Pulls]]:
     _hand_over(pulls, depth)
-    for link, (place, reached) in places.items():
-        link.read_after = reached if place.is_left() else None
+    is_stale = place.is_left()
+    for link in pulls:
+        link.has_stale_batch = is_stale
     try:
         yield batch, pulls
     finally:
         for link, prefetched in pulls.items():
             # An abandoned loop may be collected in the middle of a later one.
             if link.prefetched is prefetched:
-                link.prefetched = link.read_after = None
+                link.prefetched, link.has_stale_batch = None, False
         # Their rows are freed before the next pull starts.
         pulls.clear()
 

@@ -17,3 +17,8 @@ class Place:
             it._connection.batches.resumes != resumes or (it._native is not old and it._native.replaces(old))
             for it, old, resumes in self._tables
         )
+
+
+def count_given(iterator: object) -> int:
+    """With persistent workers, a `DataLoader`'s new iterator is the old object, with this count at 0."""
+    return int(getattr(iterator, "_num_yielded", 0))

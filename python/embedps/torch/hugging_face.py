@@ -50,6 +50,12 @@ class Trainer(transformers.Trainer):
         self.callback_handler.callbacks.insert(0, _Resume(self))
 
     def train(self, resume_from_checkpoint: Any = None, *args: Any, **options: Any) -> Any:
+        if self.args.load_best_model_at_end and keeps_rows():
+            raise ValueError(
+                "nothing was trained, since load_best_model_at_end would join the best dense layers with the "
+                "last rows inside keep_rows(). Turn it off, and after the block call embedps.torch.load on "
+                "the subfolder 'rows' of the best checkpoint"
+            )
         checkpoint, folder = resume_from_checkpoint, Path(self.args.output_dir)
         Ranks(None).first(lambda: _clean_up(folder))
         if checkpoint is True:

@@ -63,6 +63,7 @@ class Optimizers:
         for prefix, part in self._parts.items():
             on_failure.callback(part.settings.keep())
             on_failure.callback(part.keep())
+            on_failure.callback(part.set_outer_states, part.outer_states())
             saved = _within(values, prefix)
             loads.append((part, saved, part.settings.after_load(saved, values)))
 
@@ -113,9 +114,29 @@ class _Part:
         own, keyed = {*map(id, self.parameters().values())}, [it for it in self.chain if is_keyed(it)]
         return {key: it for key, it in keyed[-1].params.items() if id(it) not in own} if keyed else {}
 
+    def _outer_entries(self) -> dict[str, tuple[dict[Tensor, Any], Tensor]]:
+        """As `_of_wrappers`, each with its state. A wrapper of a `CombinedOptimizer` keeps that apart."""
+        keyed = [it for it in reversed(self.chain) if is_keyed(it) and "state" in vars(it)]
+        outer = {id(it.state): it for it in keyed if it.state is not keyed[0].state}
+        entries: dict[str, tuple[dict[Tensor, Any], Tensor]] = {}
+        for nth, wrapper in enumerate(outer.values()):
+            grouped = {id(it) for group in wrapper.param_groups for it in group["params"]}
+            own = {key: it for key, it in wrapper.params.items() if id(it) not in grouped}
+            entries |= {f"{nth}.{key}": (wrapper.state, it) for key, it in own.items()}
+        return entries
+
+    def outer_states(self) -> Values:
+        return {key: state[it] for key, (state, it) in self._outer_entries().items() if it in state}
+
+    def set_outer_states(self, saved: Values) -> None:
+        for key, (state, it) in self._outer_entries().items():
+            state.pop(it, None)
+            if key in saved:
+                state[it] = saved[key]
+
     def to_save(self) -> Values:
         own = {"/whole": self.chain[-1].state_dict()} if self._is_whole else self._flatten(self._inner.state)
-        return own | self.settings.to_save()
+        return own | {"/outer": self.outer_states()} | self.settings.to_save()
 
     def _flatten(self, states: Mapping[Tensor, Any]) -> Values:
         named = {name: states.get(it, {}) for name, it in self.parameters().items()}
@@ -174,6 +195,8 @@ class _Part:
         return lambda: self._set(groups, state, kept)
 
     def load(self, saved: Values) -> None:
+        if "/outer" in saved:
+            self.set_outer_states(saved["/outer"])
         if self._is_whole:
             if saved:
                 self.chain[-1].load_state_dict(saved["/whole"])

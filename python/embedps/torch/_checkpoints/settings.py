@@ -4,6 +4,7 @@ A scheduler computes each rate from the last one, so the two are loaded together
 be, the load is refused. Without a saved scheduler no setting changes.
 """
 
+import gc
 from collections.abc import Callable, Collection, Mapping
 from typing import Any, NoReturn
 
@@ -12,7 +13,7 @@ from torch import Tensor
 from torch.optim.lr_scheduler import LRScheduler
 
 from embedps.torch._checkpoints.wrappers import held_by
-from embedps.torch._schedules import FULL_RATE, SAVED_RATE, Group
+from embedps.torch._schedules import FULL_RATE, SAVED_RATE, Group, as_added, peak_of, schedulers_of
 
 _NO_SETTINGS = "params", "param_names", FULL_RATE, SAVED_RATE
 # What PyTorch's schedulers put into a group when they are made, and what else they write to.
@@ -32,7 +33,7 @@ class Settings:
     def __init__(
         self, chain: list[Any], extra: Mapping[str, Any], names: Callable[[], list[list[str]]]
     ) -> None:
-        self._optimizer, self._names = chain[-1], names
+        self._optimizer, self._names, self._extra = chain[-1], names, list(extra.values())
         self._first = [_settings(it) for it in self._groups]
         own = {*map(id, [*chain, *self._groups])}
         held = {key: held_by(it) for key, it in extra.items()}
@@ -47,15 +48,22 @@ class Settings:
         return list(getattr(self._optimizer, "param_groups", ()))
 
     def _with_first(self) -> list[tuple[Group, Group]]:
-        self._first += [_settings(it) for it in self._groups[len(self._first) :]]
+        late = range(len(self._first), len(self._groups))
+        self._first += [_settings(as_added(self._optimizer, nth)) for nth in late]
         return list(zip(self._groups, self._first, strict=False))
 
     def _kinds(self) -> dict[str, list[str]]:
         return {key: [type(it).__name__ for it in found] for key, found in self._schedulers.items()}
 
+    def _unsaved(self) -> list[str]:
+        """The classes of the schedulers that set the optimizer's rate, and that `extra` does not hold."""
+        saved = {id(it) for each in self._extra for it in held_by(each)}
+        living = {id(it): type(it).__name__ for group in self._groups for it, _ in schedulers_of(group)}
+        return [name for key, name in living.items() if key not in saved]
+
     def to_save(self) -> dict[str, Any]:
         groups = [
-            _describe(group, first, names) | {"bounds": _bounds(first)}
+            _describe(group, first, names) | {"bounds": _bounds(group, first)}
             for (group, first), names in zip(self._with_first(), self._names(), strict=True)
         ]
         return {"/groups": groups, "/schedulers": self._kinds()}
@@ -79,6 +87,14 @@ class Settings:
                 f"Build both as before or, to begin a new schedule, give each of {names} a new key in extra="
             )
 
+        # One that the program has dropped may not have been collected yet.
+        if self._unsaved():
+            gc.collect()
+        if unsaved := self._unsaved():
+            raise ValueError(
+                f"nothing was loaded: the optimizer's rate would go back with {loaded}, but its schedulers "
+                f"{unsaved} would not. Put them into extra= too, and give those others new keys there"
+            )
         kinds = self._kinds()
         if len(loaded) < len(kinds) or saved.get("/schedulers", kinds) != kinds:
             refuse("other schedulers than the saved one")
@@ -93,10 +109,8 @@ class Settings:
             refuse("other groups of parameters than the saved one")
         for (group, first), it in zip(self._with_first(), groups, strict=True):
             # Neither 0.5.0 nor `ReduceLROnPlateau` notes any bounds.
-            is_same = (
-                it["bounds"] == _bounds(first) if it.get("bounds") else it["rate"] == _full_rate(group, first)
-            )
-            if not is_same:
+            key, own = ("bounds", _bounds) if it.get("bounds") else ("rate", _full_rate)
+            if it[key] != own(group, first):
                 refuse("another rate than the saved one")
 
     def after_load(self, saved: dict[str, Any], keys: Collection[str]) -> Callable[[], None]:
@@ -168,8 +182,9 @@ def _describe(group: Group, first: Group, names: list[str]) -> dict[str, Any]:
     return {"names": names, "rate": _full_rate(group, first), "changed": changed}
 
 
-def _bounds(first: Group) -> dict[str, float]:
-    return {key: float(first[key]) for key in _BOUNDS if first.get(key) is not None}
+def _bounds(group: Group, first: Group) -> dict[str, float]:
+    known: Group = {"max_lr": peak_of(group)} | first
+    return {key: float(known[key]) for key in _BOUNDS if known.get(key) is not None}
 
 
 def _full_rate(group: Group, first: Group) -> float:

@@ -94,6 +94,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5703: In memory mode, a dismissed replica took an older, unread checkpoint with it (K7)](5703-an-unread-checkpoint-went-unasked.md)
 - [5704: A shard with 4,096 parked tables dropped the next one with its rows (K5)](5704-the-bound-of-parked-tables-dropped-rows.md)
 - [5611: `recover` went by whichever address answered first, and restarted a serving shard from a stale node](5611-recover-went-by-the-first-answer.md)
+- [5614: `recover` said that the catalog had halted again, when it had just begun](5614-recover-missed-its-own-catalog.md)
 
 ## Old disks and former members
 

@@ -70,7 +70,9 @@ impl<I: Io> Recovery<'_, I> {
         let (mut last_sound, mut last_busy) = (self.io.now(), self.io.now());
         let (mut map, mut last_copy) = (run.map.clone(), self.io.now());
         loop {
-            let (survey, begun) = (Survey::take_from(self.io, map, Op::Inspect).await, &run.begun);
+            // The line of maps that is kept may lack the node on which the catalog has begun.
+            let chosen = Vec::from_iter(run.restarts.iter().map(|it| it.node.clone()));
+            let (survey, begun) = (Survey::gather(self.io, map, Op::Inspect, &chosen).await, &run.begun);
             map = survey.map.clone();
             let (status, groups) = (survey.status(), groups(&survey.map, &survey.reports));
             let works = |group: &GroupStatus| group.serving && group.leader.is_some();

@@ -80,7 +80,12 @@ impl Survey {
     }
 
     /// The first map may be that of a node which was long away, and lack all that run. So any of the `seeds` may have a newer one.
-    async fn gather(io: &impl Io, mut map: Arc<ClusterMap>, question: Op, mut seeds: &[Address]) -> Survey {
+    pub(crate) async fn gather(
+        io: &impl Io,
+        mut map: Arc<ClusterMap>,
+        question: Op,
+        mut seeds: &[Address],
+    ) -> Survey {
         let (mut reports, mut silences) = (Reports::new(), Silences::new());
         let (mut asked, mut rivals) = (BTreeSet::new(), Rivals::default());
         loop {

@@ -1,0 +1,65 @@
+"""A busy node serves its workers in turn, however few they are."""
+
+import statistics
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+import numpy as np
+import pytest
+
+import embedps
+from capped_links import limit_links
+from cluster import PATIENCE_S, StartCluster
+from crowds import connect_idle
+from network import Network
+
+WORKERS = 60
+# An answer has 10 MB. The link carries one for every worker in 12 s, well within the default timeout.
+IDS, DIM, MEGABITS = 40_000, 64, 400
+SECONDS = 60
+
+
+def work(table: embedps.Table, end: float) -> tuple[int, list[str]]:
+    pulls, errors = 0, []
+    while time.monotonic() < end:
+        try:
+            table.pull(np.arange(IDS))
+            pulls += 1
+        except embedps.ShardUnavailable as error:
+            errors.append(str(error))
+    return pulls, errors
+
+
+def check(start_cluster: StartCluster, idle_clients: int) -> None:
+    arguments = ["--memory-limit", "1GiB"]
+    cluster = start_cluster(1, shards=1, replicas=1, serve_arguments=arguments, prepare=Network().attach)
+    with ExitStack() as closing:
+        clients = [closing.enter_context(cluster.connect()) for _ in range(WORKERS)]
+        tables = [client.table("t", dim=DIM, timeout=PATIENCE_S) for client in clients]
+        connect_idle(closing, cluster, "t", idle_clients)
+        limit_links(cluster, MEGABITS)
+        end = time.monotonic() + SECONDS
+        with ThreadPoolExecutor(WORKERS) as pool:
+            results = list(pool.map(lambda table: work(table, end), tables))
+    pulls, errors = sorted(it[0] for it in results), [error for it in results for error in it[1]]
+    print(f"pulls {pulls[0]}, {statistics.median(pulls)}, {pulls[-1]}; {len(errors)} errors")
+    assert not errors, (
+        f"{len(errors)} pulls with the default timeout failed at a shard that served {sum(pulls)} others; "
+        f"equal workers got from {pulls[0]} to {pulls[-1]} answers. The first: {errors[0]}"
+    )
+
+
+@pytest.mark.open_bug("Up to 64 workers can starve each other at a busy node", always=False)
+@pytest.mark.isolated
+def test_a_busy_node_fails_no_pull_of_sixty_workers(start_cluster: StartCluster) -> None:
+    """So few have no line. Those that are declined back off, and lose each place to one just served."""
+    check(start_cluster, idle_clients=0)
+
+
+@pytest.mark.isolated
+def test_control_a_busy_node_fails_no_pull_of_sixty_workers_beside_ten_idle_ones(
+    start_cluster: StartCluster,
+) -> None:
+    """The same load. Ten more clients, which do nothing, make the node keep a line."""
+    check(start_cluster, idle_clients=10)

@@ -1,6 +1,6 @@
 """`table.scan()` gives each row once, or raises."""
 
-import signal
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -67,7 +67,7 @@ def test_one_that_was_interrupted_never_passes_for_complete(
     table.load(WEIGHTS[:100, :1])
     scan = table.scan()
     with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-        patch.setattr(pa, "record_batch", lambda *_, **__: signal.raise_signal(signal.SIGINT))
+        patch.setattr(pa, "record_batch", Mock(side_effect=KeyboardInterrupt))
         next(scan)
     with pytest.raises(embedps.Error, match="ended by an interrupt"):
         scan.read_all()

@@ -96,7 +96,7 @@ def test_rows_that_a_copy_has_evicted_are_copied_again(pair: Pair, follow: Follo
     (follower := follow(source, destination)).wait_until_level()
     if not runs:
         follower.kill()
-    destination.run("tables", "alter", "t", "--max-rows", "1000")
+    destination.run("tables", "alter", "t", "--max-rows", "1000", "--evict-at-random")
     eventually(lambda: len(contents(destination)) < len(IDS), "the copy to evict")
     if runs:
         assert "evicts rows" in follower.error()

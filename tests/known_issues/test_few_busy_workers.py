@@ -44,21 +44,21 @@ def check(start_cluster: StartCluster, idle_clients: int) -> None:
             results = list(pool.map(lambda table: work(table, end), tables))
     pulls, errors = sorted(it[0] for it in results), [error for it in results for error in it[1]]
     print(f"pulls {pulls[0]}, {statistics.median(pulls)}, {pulls[-1]}; {len(errors)} errors")
-    assert not errors, (
+    assert not errors and 4 * pulls[0] >= pulls[-1], (
         f"{len(errors)} pulls with the default timeout failed at a shard that served {sum(pulls)} others; "
-        f"equal workers got from {pulls[0]} to {pulls[-1]} answers. The first: {errors[0]}"
+        f"equal workers got from {pulls[0]} to {pulls[-1]} answers. {errors[:1]}"
     )
 
 
 @pytest.mark.open_bug("Up to 64 workers can starve each other at a busy node", always=False)
 @pytest.mark.isolated
-def test_a_busy_node_fails_no_pull_of_sixty_workers(start_cluster: StartCluster) -> None:
+def test_a_busy_node_starves_none_of_sixty_workers(start_cluster: StartCluster) -> None:
     """So few have no line. Those that are declined back off, and lose each place to one just served."""
     check(start_cluster, idle_clients=0)
 
 
 @pytest.mark.isolated
-def test_control_a_busy_node_fails_no_pull_of_sixty_workers_beside_ten_idle_ones(
+def test_control_a_busy_node_starves_none_of_sixty_workers_beside_ten_idle_ones(
     start_cluster: StartCluster,
 ) -> None:
     """The same load. Ten more clients, which do nothing, make the node keep a line."""

@@ -1,4 +1,4 @@
-"""Pulls that find the line full wait at the workers, and do not fail while their shard serves."""
+"""Pulls that find the line full wait at the workers, and get their turn."""
 
 import json
 from contextlib import ExitStack
@@ -50,20 +50,20 @@ def check(start_cluster: StartCluster, memory: str) -> None:
             print(file=job.stdin, flush=True)
         results = [json.loads(job.stdout.readline()) for job in jobs]
     pulls, errors = sorted(n for it in results for n in it[0]), [error for it in results for error in it[1]]
-    assert not errors, (
+    assert not errors and 4 * pulls[0] >= pulls[-1], (
         f"{len(errors)} pulls with the default timeout failed at a shard that served {sum(pulls)} others; "
-        f"equal workers got from {pulls[0]} to {pulls[-1]} answers. The first: {errors[0]}"
+        f"equal workers got from {pulls[0]} to {pulls[-1]} answers. {errors[:1]}"
     )
 
 
-@pytest.mark.open_bug("Pulls can fail or starve when a node's line of pulls is full", always=False)
+@pytest.mark.open_bug("Pulls can starve when a node's line of pulls is full", always=False)
 @pytest.mark.isolated
-def test_no_pull_fails_when_the_line_is_full(start_cluster: StartCluster) -> None:
-    """A pull that finds no room for its keys is declined with no notice and no place, and times out."""
+def test_no_worker_starves_when_the_line_is_full(start_cluster: StartCluster) -> None:
+    """A pull that finds no room for its keys is declined, and keeps no place."""
     check(start_cluster, "1GiB")
 
 
 @pytest.mark.isolated
-def test_control_no_pull_fails_when_the_line_has_room(start_cluster: StartCluster) -> None:
+def test_control_no_worker_starves_when_the_line_has_room(start_cluster: StartCluster) -> None:
     """The same overload, on a node with so high a limit that all the keys fit."""
     check(start_cluster, "128GiB")

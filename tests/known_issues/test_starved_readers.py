@@ -40,7 +40,7 @@ def look_up(table: embedps.Table, end: float) -> tuple[int, list[str]]:
     answers, errors = 0, []
     while time.monotonic() < end:
         try:
-            table.lookup(np.arange(10))
+            table.lookup(np.arange(10), timeout=30)
             answers += 1
         except embedps.ShardUnavailable as error:
             errors.append(str(error))

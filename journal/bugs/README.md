@@ -780,6 +780,12 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5408: A follower made no copy while the node in `--to` was down](5408-follower-needed-its-seeds.md)
 - [5409: A draft held a team's rows outside its quota](5409-draft-beside-a-quota.md)
 - [5410: `follow --prefix movies` left out the table `movies`](5410-prefix-left-out-its-own-name.md)
+- [5430: A table that was taken over before level 4 was overwritten after training](5430-overwrite-before-finalize.md)
+- [5431: Older snapshots that were copied into a series became its newest](5431-copied-snapshots-became-the-newest.md)
+- [5432: The retry of a swap from a new client swapped back](5432-a-new-clients-retry-swapped-back.md)
+- [5433: To a team's follower, a restore and a rename looked like a drop](5433-a-restore-looked-like-a-drop-to-a-team.md)
+- [5434: The width of a table in a forged map overflowed](5434-a-forged-width-overflowed.md)
+- [5435: The drop of `_follow` in a failover armed `--overwrite` again](5435-a-failover-armed-overwrite-again.md)
 - [5805: After a swap, `changes` could return the retired table's rows](5805-changes-returned-a-retired-table.md)
 - [5806: A cursor that was used again missed a swap that was taken back](5806-a-cursor-missed-a-swap-that-was-taken-back.md)
 

@@ -12,6 +12,7 @@ from cluster import PATIENCE_S, PROGRAM, Cluster
 from series import parent_of, written
 from snapshots import count, counters
 from test_incremental import chain, restored_count
+from test_snapshot_series import take
 
 
 def as_if_ahead(folder: Path):
@@ -69,3 +70,19 @@ def test_a_series_without_numbers_goes_on(cluster, client, name, tmp_path):
     take_at(cluster, "+0", tmp_path, table.name, "--keep=2")
     assert [it.exists() for it in old] == [False, True]
     assert restored_count(client, table.name, tmp_path) == 2
+
+
+@pytest.mark.parametrize("has_numbers", [True, False], ids=["moved", "from an archive of 0.5.0"])
+def test_older_snapshots_that_are_copied_in_stay_older(cluster, client, name, tmp_path, has_numbers):
+    (table, _), old, new = counters(client, name), tmp_path / "old", tmp_path / "new"
+
+    def run(folder: Path) -> Path:
+        count(table).result(PATIENCE_S)
+        return Path(take(cluster, folder, table.name, "--keep=3"))
+
+    newest = [run(folder) for folder in (old, old, old, new, new)][3:]
+    skipped = None if has_numbers else shutil.ignore_patterns("_order-*")
+    shutil.copytree(old, new, dirs_exist_ok=True, ignore=skipped)
+    assert restored_count(client, table.name, new) == 6
+    newest.append(run(new))
+    assert sorted(it for it in new.iterdir() if it.is_dir()) == newest

@@ -149,6 +149,7 @@ def test_a_step_with_a_swapped_out_table_trains_none(client: embedps.Client, nam
     assert nn.utils.clip_grad_norm_(model.parameters(), 10) == 5
     with pytest.raises(embedps.TableNotFound, match="its name has gone to another table"):
         optimizer.step()
+    client.flush()
     assert [it.table.pull([7]).item() for it in model] == [0, 0]
 
 

@@ -167,9 +167,9 @@ def test_a_follower_keeps_to_the_name_when_a_rollback_undoes_a_swap(
     eventually(lambda: contents(destination) == {key: [1.0] for key in range(10)}, "the first table's rows")
 
 
-@pytest.mark.parametrize("last_rate", [0.0, 1.0])
+@pytest.mark.parametrize(("last_rate", "drops_records"), [(0.0, False), (1.0, False), (1.0, True)])
 def test_no_command_that_took_a_table_over_does_so_again_once_it_is_trained(
-    pair: Pair, follow: Follow, last_rate: float
+    pair: Pair, follow: Follow, last_rate: float, drops_records: bool
 ) -> None:
     source, destination = pair
     for cluster in pair:
@@ -184,6 +184,8 @@ def test_no_command_that_took_a_table_over_does_so_again_once_it_is_trained(
             (table := client.table("t")).set_lr(1.0)
             train(table)
             table.set_lr(last_rate)
+            if drops_records:
+                client.drop_table("_follow")
         trained = contents(destination)
         options = advice(follow(source, destination, *options))
         assert contents(destination) == trained

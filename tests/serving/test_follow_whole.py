@@ -110,9 +110,13 @@ def test_only_a_followers_own_copy_goes_with_its_source(
     assert names(destination) == {*kept, "a.foreign"} - {"a.stays"}
 
 
-@pytest.mark.parametrize("has_team_token", [False, True], ids=["secret", "team"])
+@pytest.mark.parametrize(
+    ("has_team_token", "is_restored"),
+    [(False, False), (True, False), (True, True)],
+    ids=["secret", "team", "team, restored"],
+)
 def test_a_copy_outlives_a_rename_of_its_source_and_shows_as_behind(
-    pair: Pair, follow: Follow, tmp_path: Path, has_team_token: bool
+    pair: Pair, follow: Follow, tmp_path: Path, has_team_token: bool, is_restored: bool
 ) -> None:
     """The new name is outside the prefix, so to the team's token the table looks dropped."""
     source, destination = pair
@@ -121,7 +125,15 @@ def test_a_copy_outlives_a_rename_of_its_source_and_shows_as_behind(
     with source.connect() as trainer:
         trainer.table("a.t", 1).load(np.ones((1, 1)))
         (follower := follow(source, destination, *arguments)).wait_until_level("a.t")
+        if is_restored:
+            source.run("snapshot", backup := str(tmp_path / "backup"))
+            source.run("restore", backup)
+            follower.wait_until_level("a.t")
+            follower.kill()
+            source.run("restore", backup)
         trainer.rename_table("a.t", "b.t")
+        if is_restored:
+            follower = follow(source, destination, *arguments)
         eventually(lambda: "stays at --to" in follower.log.read_text(), "the follower to keep it")
         assert contents(destination, "a.t") == {0: [1.0]} and follower.metric("lag_seconds", "a.t") == np.inf
         trainer.drop_table("b.t")

@@ -2,9 +2,11 @@
 
 import re
 import threading
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
+from tempfile import TemporaryDirectory
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -72,6 +74,21 @@ def test_two_swaps_that_both_return_cancel_out_though_a_request_is_lost(
         assert live(second) == 1
 
 
+@contextmanager
+def on_another_machine(cluster: Cluster) -> Iterator[None]:
+    """The cluster's commands then find no note of a change that is in doubt."""
+    with (
+        TemporaryDirectory() as home,
+        patch.dict(cluster.environment, EMBEDPS_TOKEN=cluster.secret, XDG_STATE_HOME=home),
+    ):
+        yield
+
+
+def swap_as_rival(cluster: Cluster) -> None:
+    with on_another_machine(cluster):
+        cluster.run("tables", "rename", "next-table", "live-table", "--swap")
+
+
 def test_a_repeat_takes_no_rivals_swap_for_its_lost_one(
     start_cluster: StartCluster, proxies: Proxies
 ) -> None:
@@ -90,7 +107,7 @@ def test_a_repeat_takes_no_rivals_swap_for_its_lost_one(
             with pytest.raises(embedps.ShardUnavailable):
                 swap(first, 1)
         proxies.on_request = lambda _: None
-        swap(second)
+        swap_as_rival(cluster)
         swap(first)
         assert live(second) == 1
 
@@ -132,6 +149,15 @@ def swap_and_time_out(cluster: Cluster, client: embedps.Client) -> None:
     other.resume()
 
 
+def test_a_new_client_completes_the_swap_of_one_that_is_still_open(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(2, replicas=1)
+    with cluster.connect() as first, cluster.connect() as second:
+        swap_and_time_out(cluster, first)
+        for client, expected in (second, 2), (first, 1):
+            swap(client)
+            assert live(second) == expected
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_repeat_does_not_redo_a_swap_that_a_rival_has_undone(
     start_cluster: StartCluster, restarts: bool
@@ -139,7 +165,7 @@ def test_a_repeat_does_not_redo_a_swap_that_a_rival_has_undone(
     cluster = start_cluster(2, replicas=1)
     with cluster.connect() as first, cluster.connect() as second:
         swap_and_time_out(cluster, first)
-        swap(second)
+        swap_as_rival(cluster)
         if restarts:
             (catalog := cluster.catalog_leader()).stop()
             catalog.start()

@@ -122,6 +122,8 @@ def test_an_object_stands_for_its_table_and_a_cursor_for_the_name(
     with cluster.connect() as other:
         other.rename_table(filled(other, f"{name}.b", 2).name, name, swap=True)
         assert table.stats()["rows"] == 1
+        with pytest.raises(embedps.TableNotFound, match="its name has gone to another table"):
+            table.set_lr(0.5)
         assert set(table.changes().rows.ravel()) == {2}
         other.drop_table(f"{name}.b")
     with pytest.raises(embedps.TableNotFound):

@@ -1,4 +1,4 @@
-"""Before `finalize`, a table that takes the place of a follower's copy inherits its reserved names."""
+"""Before `finalize`, a follower can neither mark its own copies, nor lock those that it takes over."""
 
 from contextlib import suppress
 from pathlib import Path
@@ -7,9 +7,10 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, StartCluster, eventually
+from cluster import PATIENCE_S, Cluster, StartCluster, eventually
 from old.make_sample import TRAINED
-from test_follow import Follow, count_up, follow
+from test_follow import Follow, assert_level, contents, count_up, follow
+from test_follow_alterations import advice, train
 from test_old_releases import open_folders, unpack
 from token_holders import Holder
 
@@ -59,3 +60,36 @@ def test_a_copy_from_before_finalize_goes_with_its_source(
         trainer.drop_table("late")
         eventually(lambda: "late" not in server.tables(), "the later copy to go")
         eventually(lambda: "early" not in server.tables(), "the earlier copy to go")
+
+
+def trainable_pair(start_cluster: StartCluster, folder: Path) -> tuple[Cluster, Cluster]:
+    """Both have a table with a learning rate, and the destination is at level 3."""
+    pair = start_cluster(1, replicas=1), open_folders(start_cluster, unpack("level-3", folder), TRAINED, 3)
+    count_up(pair[0])
+    with pair[0].connect() as trainer, pair[1].connect() as server:
+        server.table("t", 4, optimizer=embedps.SGD(1.0), seed=trainer.table("t").seed)
+    return pair
+
+
+@pytest.mark.isolated
+def test_a_restart_takes_no_table_over_again_until_finalize_has_locked_it(
+    start_cluster: StartCluster, follow: Follow, tmp_path: Path
+) -> None:
+    source, destination = pair = trainable_pair(start_cluster, tmp_path)
+    options = ["--overwrite", "t"]
+    with destination.connect() as job:
+        for _ in range(2):
+            assert_level(follower := follow(*pair, *options), *pair)
+            follower.kill()
+            train(job.table("t"))
+            trained = contents(destination)
+            options = advice(follow(*pair, *options))
+            assert contents(destination) == trained
+        assert_level(follower := follow(*pair, *options), *pair)
+        eventually(
+            lambda: "level 4" in destination.run("upgrade", "finalize", check=False).stdout, "finalize"
+        )
+        eventually(lambda: job.table("t").lr < 1e-30, "the running follower to lock the table")
+    follower.kill()
+    count_up(source)
+    assert_level(follow(*pair), *pair)

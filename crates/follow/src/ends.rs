@@ -1,8 +1,8 @@
 //! The two clusters, and which table at the destination may hold the copy of one at the source.
 //!
 //! A follower overwrites and deletes rows. So it takes only a table that a follower has recorded as its copy, that the user has given
-//! up, or that is empty and cannot be trained. A copy that is given a learning rate is a copy no more, and no copy can be trained
-//! without that. And it never takes the table of which its source is a copy. It replaces a whole table only if a follower has made
+//! up, or that is empty and cannot be trained. A record vouches only for a table that cannot be trained as it is, and a copy that is
+//! given a learning rate is a copy no more. And it never takes the table of which its source is a copy. It replaces a whole table only if a follower has made
 //! that, or the user has given it up.
 //!
 //! A command may be run again at any time. So a name gives up a table only until a follower has written under it. From then on the
@@ -16,8 +16,8 @@ use embedps_admin::{Admin, Owner};
 use embedps_client::Error::{NoSuchTable, Refused, TableRenamed};
 use embedps_client::{Client, Config};
 use embedps_protocol::copies::{FROZEN, LOCKED_RATE, drafted_name, is_frozen, reserves_draft_name};
-use embedps_protocol::{ClusterId, ClusterMap, HistoryId, Level, MAX_STALENESS, Prefix, ShardId};
-use embedps_table::{NamedSettings, SettingSet, Storage, Table, TableSpec, Wire, name_hash};
+use embedps_protocol::{ClusterId, ClusterMap, HistoryId, Level, MAX_STALENESS, Prefix, ShardId, WriterTag};
+use embedps_table::{NamedSettings, Rate, SettingSet, Storage, Table, TableSpec, Wire, name_hash};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -80,6 +80,8 @@ pub(crate) struct Ends {
     pub(crate) last_look: tokio::sync::Mutex<LastLook>,
     /// The [tags](record::tag) of the tables that it has taken as copies. They stay so if a `recover` loses their records.
     pub(crate) adopted: Mutex<BTreeSet<u32>>,
+    /// Names under which a follower is known to have written, even if the records have been dropped, as they are in a failover.
+    pub(crate) used_names: Mutex<BTreeSet<String>>,
     /// A shard has shown a newer map than the follower has.
     pub(crate) source_has_changed: tokio::sync::Notify,
     pub(crate) source_admin: Arc<Admin>,
@@ -115,6 +117,7 @@ impl Ends {
         if self.source.map().cluster == destination.map().cluster {
             return unfit("--from and --to are the same cluster".into());
         }
+        self.find_used_names().await?;
         let named = &self.options.tables;
         let mut names =
             if named.is_empty() { self.listed(self.source.tables(PATIENCE).await?) } else { named.clone() };
@@ -209,6 +212,7 @@ impl Ends {
 
     pub(crate) fn adopt(&self, copy: &Table) {
         self.adopted.lock().expect("nothing panics under it").insert(record::tag(copy));
+        self.used_names.lock().expect("nothing panics under it").insert(copy.name.clone());
     }
 
     /// Whether the copy's wire rounds pulled rows in a way that neither the source nor `--wire` does.
@@ -271,7 +275,7 @@ impl Ends {
             return unfit("evicts rows by itself");
         } else if standing == Standing::Empty && copy.present_spec().optimizer != FROZEN {
             // A job that has only just begun has yet to push its first row.
-            return Err(refusal(&copy, &self.records_of(destination, &copy).await?));
+            return Err(self.refusal(&copy, &self.records_of(destination, &copy).await?));
         } else {
             return Ok(Found::Fit(copy));
         };
@@ -312,15 +316,45 @@ impl Ends {
         sleep(MAX_STALENESS).await;
         destination.tables(PATIENCE).await?;
         let records = self.records_of(destination, table).await?;
-        if self.may_overwrite(table, &records) { Ok(Standing::Copy) } else { Err(refusal(table, &records)) }
+        if self.may_overwrite(table, &records) {
+            Ok(Standing::Copy)
+        } else {
+            Err(self.refusal(table, &records))
+        }
     }
 
     /// Any of the records will do, since a shard of the destination may have lost its own.
     fn may_overwrite(&self, table: &Table, records: &[Record]) -> bool {
         let Options { overwrite, overwrite_versions, .. } = &self.options;
-        let is_meant = !was_followed(table, records) || overwrite_versions.contains(&table.version);
-        records.iter().any(|record| record.is_of(table) || table.rate == LOCKED_RATE)
+        let is_meant = !self.was_followed(table, records) || overwrite_versions.contains(&table.version);
+        let vouches = |record: &Record| record.is_of(table) || table.rate == LOCKED_RATE;
+        (!can_be_trained(table) && records.iter().any(vouches))
             || (overwrite.contains(&table.name) && is_meant)
+    }
+
+    fn was_followed(&self, table: &Table, records: &[Record]) -> bool {
+        let is_used = self.used_names.lock().expect("nothing panics under it").contains(&table.name);
+        is_used || !records.is_empty() || reserves_draft_name(table)
+    }
+
+    /// For a table that may have been trained.
+    fn refusal(&self, table: &Table, records: &[Record]) -> Error {
+        if self.was_followed(table, records) {
+            return Error::Reclaimed { table: table.name.clone(), version: table.version };
+        }
+        Error::Occupied(table.name.clone())
+    }
+
+    /// Finds the names of `--overwrite` that earlier followers have used. Call it before this one takes any writer's name.
+    async fn find_used_names(&self) -> Result<(), Error> {
+        if self.options.overwrite.is_empty() {
+            return Ok(());
+        }
+        let writers = self.destination.writers(PATIENCE).await?;
+        let is_used = |name: &&String| writers.contains_key(WriterTag::name_of_follower(name).as_str());
+        let used = self.options.overwrite.iter().filter(is_used).cloned();
+        self.used_names.lock().expect("nothing panics under it").extend(used);
+        Ok(())
     }
 
     /// Those under its name.
@@ -339,7 +373,7 @@ impl Ends {
         let map = self.destination_map().await?;
         // An earlier release would apply the gradients at that rate, and so train nothing in silence.
         if map.level < Level::FOURTH {
-            return Ok(());
+            return self.use_up_version(map, copy).await;
         }
         tracing::info!(
             "table {:?} at --to had the learning rate {}, and now takes no gradients until it is given one",
@@ -347,6 +381,21 @@ impl Ends {
             copy.rate.lr
         );
         self.destination_admin.set_rate_of_version(map, copy, LOCKED_RATE).await?;
+        Err(Error::Changed(copy.name.clone()))
+    }
+
+    /// If the user has given this version of the copy, changes it by setting the same rate, so that the same command cannot take it again.
+    async fn use_up_version(&self, map: Arc<ClusterMap>, copy: &Table) -> Result<(), Error> {
+        if !self.options.overwrite_versions.contains(&copy.version) {
+            return Ok(());
+        }
+        // A chosen rate also voids the bookmarks, so that rows which have been trained are copied again.
+        let rate = Rate::chosen(copy.rate.lr);
+        self.destination_admin.set_rate_of_version(map, copy, rate).await?;
+        let now = self.destination.open_table(&copy.name, PATIENCE).await?;
+        if (now.id, now.spec, now.rate) == (copy.id, copy.spec, rate) {
+            self.adopt(&now);
+        }
         Err(Error::Changed(copy.name.clone()))
     }
 
@@ -369,16 +418,9 @@ impl Ends {
     }
 }
 
-fn was_followed(table: &Table, records: &[Record]) -> bool {
-    !records.is_empty() || reserves_draft_name(table)
-}
-
-/// For a table that may have been trained.
-fn refusal(table: &Table, records: &[Record]) -> Error {
-    if was_followed(table, records) {
-        return Error::Reclaimed { table: table.name.clone(), version: table.version };
-    }
-    Error::Occupied(table.name.clone())
+/// Whether gradients would move its rows without any change that a follower sees.
+pub(crate) fn can_be_trained(table: &Table) -> bool {
+    table.rate.lr != 0.0 && table.rate != LOCKED_RATE
 }
 
 async fn first_record(client: &Client, name: &str) -> Result<Option<Record>, Error> {

@@ -26,8 +26,8 @@ pub enum Error {
     )]
     Occupied(String),
     #[error(
-        "table {table:?} at --to is no longer the copy that a follower wrote: it has been replaced, or its optimizer or learning rate \
-         has been changed. Check that nobody has trained it. To replace its rows with those at --from, and delete all others, give \
+        "table {table:?} at --to may no longer be the copy that a follower wrote: it has been replaced, or it has or has had a \
+         learning rate. Check that nobody has trained it. To replace its rows with those at --from, and delete all others, give \
          --overwrite {table:?} --overwrite-version {version}"
     )]
     Reclaimed { table: String, version: u64 },

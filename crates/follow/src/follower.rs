@@ -56,6 +56,7 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
         started_at: Instant::now(),
         last_look: Default::default(),
         adopted: Default::default(),
+        used_names: Default::default(),
         source_has_changed: Default::default(),
         source_admin,
         destination_admin,

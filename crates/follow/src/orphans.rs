@@ -112,11 +112,16 @@ async fn reason_to_keep(ends: &Ends, source: &ClusterMap, table: &Table) -> Resu
         return Ok(None);
     }
     let original = Source::read(&ends.destination, source.cluster, name).await?;
+    // A team's map may hide the table that a restore has put in its place, and then lacks the tombstone of their origin.
+    let is_dropped = |Source { id, origin }| {
+        source.tombstones.has_table(id)
+            && (ends.source_admin.prefix().is_none() || source.tombstones.has_table(origin))
+    };
     Ok(
         if let Some(renamed) = known.find(|it| original.is_some_and(|original| original.origin == it.origin))
         {
             Some(format!("its table at --from has been renamed to {:?}", renamed.name))
-        } else if !original.is_some_and(|it| source.tombstones.has_table(it.id)) {
+        } else if !original.is_some_and(is_dropped) {
             Some("--from does not show its table and is not known to have dropped it, so this may be the last copy".into())
         } else if !(reserves_draft_name(table) && is_frozen(table)) {
             Some("its table at --from has been dropped, but no follower has made it, or it has had a learning rate".into())

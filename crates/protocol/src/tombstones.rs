@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use embedps_table::{TableId, name_hash};
+use embedps_table::{Table, TableId, name_hash};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, FormerNodes, Level, MAX_TABLES, Team};
@@ -58,9 +58,13 @@ impl Tombstones {
         self.tables.contains(&id)
     }
 
-    /// The same without the nodes and the writers.
-    pub(crate) fn of_tables(&self) -> Self {
-        Self { tables: self.tables.clone(), ..Self::default() }
+    /// Only those of the tables, and not those that are the origins of these `heirs`.
+    pub(crate) fn of_tables<'a>(&self, heirs: impl Iterator<Item = &'a Table>) -> Self {
+        let origins = BTreeSet::from_iter(heirs.map(|it| it.origin));
+        Self {
+            tables: self.tables.iter().copied().filter(|id| !origins.contains(id)).collect(),
+            ..Self::default()
+        }
     }
 
     pub(crate) fn add_table(&mut self, id: TableId) {

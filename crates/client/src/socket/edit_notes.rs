@@ -1,12 +1,12 @@
 //! Notes on the user's disk of the drops, renames and swaps that are in doubt, so that a doubt outlives its client and its process.
 //!
 //! A note is written before its change is sent, and removed once the outcome is known. So a command that is run again, or a program
-//! that connects anew, finds the change that it repeats. A note is locked while it is its own client's, and the same call of another
+//! that connects anew, finds the change that it repeats. A note is locked while its call is under way, and the same call of another
 //! client is then a rival and no repeat.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read, Seek, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -15,7 +15,10 @@ use embedps_table::name_hash;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// One that this client has locked. It may be empty.
+/// What remains of a note once a repeat has completed its change. No change is encoded so.
+const COMPLETED: &[u8] = b"completed";
+
+/// One that this client has locked, or had. It may be empty.
 pub(super) struct EditNote {
     path: PathBuf,
     file: File,
@@ -34,8 +37,7 @@ impl EditNote {
 
     /// With its age. The change of a note that was written only in part has not been sent.
     pub(super) fn read<T: DeserializeOwned>(&mut self) -> Option<(T, Duration)> {
-        let mut bytes = Vec::new();
-        self.file.rewind().and_then(|()| self.file.read_to_end(&mut bytes)).ok()?;
+        let bytes = self.bytes()?;
         // If the clock has been set back, it may be of any age.
         let age = self.file.metadata().and_then(|it| it.modified()).ok()?.elapsed().unwrap_or(Duration::MAX);
         Some((postcard::from_bytes(&bytes).ok()?, age))
@@ -55,6 +57,28 @@ impl EditNote {
                 self.path
             );
         }
+    }
+
+    fn bytes(&mut self) -> Option<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.file.rewind().and_then(|()| self.file.read_to_end(&mut bytes)).ok()?;
+        Some(bytes)
+    }
+
+    /// Leaves it to the next call of any client. It can still tell whether that has [completed](Self::is_completed) it.
+    pub(super) fn unlock(self) -> Option<Self> {
+        self.file.unlock().is_ok().then_some(self)
+    }
+
+    /// It is not so if the note has gone in any other way.
+    pub(super) fn is_completed(&mut self) -> bool {
+        self.bytes().is_some_and(|it| it == COMPLETED)
+    }
+
+    /// Removes it, and tells the clients that still have it open.
+    pub(super) fn complete(self) {
+        let _ = self.file.set_len(0).and_then(|()| self.file.write_all_at(COMPLETED, 0));
+        let _ = fs::remove_file(&self.path);
     }
 
     pub(super) fn remove(self) {

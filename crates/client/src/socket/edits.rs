@@ -194,6 +194,7 @@ impl Client {
             match self.repeat(&attempt.intent, &earlier, left()).await {
                 Ok(None) => attempt.in_doubt = None,
                 other => {
+                    attempt.is_repeat = other.is_ok();
                     // An alteration names its table and its values, so once its caller has been told, the next one is meant.
                     let is_alter = matches!(attempt.intent, Intent::Alter(..));
                     attempt

@@ -388,7 +388,6 @@ impl Client {
             .wait_until(GOODBYE, |state, _, is_late| (is_late || state.core.is_closed()).then_some(Ok(())))
             .await;
         self.driver().stop();
-        self.unfinished.hand_over();
         self.driver().lock().report(&Callers::new(&callers))
     }
 

@@ -1,6 +1,9 @@
 //! The changes of tables whose calls have ended in doubt. The same call again sends the same record, so it changes nothing twice.
 //!
 //! A doubt lasts until a call succeeds for one of its names. One about a drop, a rename or a swap is also [noted on disk](EditNote).
+//!
+//! Nothing tells a repeat from a new client from a rival's call. So whichever comes next completes the change. If that is a swap, the
+//! first client's next call is then a new one, so that as many swaps happen as calls return.
 
 use std::collections::BTreeSet;
 use std::sync::{Mutex, MutexGuard};
@@ -70,7 +73,7 @@ struct Doubt {
     intent: Intent,
     sent: Sent,
     ended: Instant,
-    /// That of a swap stays locked, since another client's swap is a change of its own for as long as this client can repeat.
+    /// That of a swap, unlocked.
     note: Option<EditNote>,
 }
 
@@ -89,6 +92,8 @@ pub(super) struct Attempt<'a> {
     all: &'a Unfinished,
     pub intent: Intent,
     pub in_doubt: Option<Sent>,
+    /// It has made or found an earlier call's change, and none of its own.
+    pub is_repeat: bool,
     note: Option<EditNote>,
 }
 
@@ -105,22 +110,20 @@ impl Unfinished {
             doubts.retain(|it| !(matches!(it.intent, Intent::Alter(..)) && it.intent.overlaps(&intent)));
             own
         };
-        let mut note = own.as_mut().and_then(|it| it.note.take()).or_else(|| intent.note(cluster));
+        let mut note = intent.note(cluster);
+        own.take_if(|it| it.note.as_mut().is_some_and(EditNote::is_completed));
         let earlier = own.map(|it| (it.sent, now - it.ended)).or_else(|| {
             let (sent, age) = note.as_mut()?.read()?;
             Some((Sent { is_inherited: true, ..sent }, age))
         });
         let in_doubt = earlier.map(|(it, age)| Sent { is_old: it.is_old || age >= REPEAT_TIME, ..it });
-        Attempt { all: self, intent, in_doubt, note }
+        Attempt { all: self, intent, in_doubt, is_repeat: false, note }
     }
 
     /// The program has gone on to do this, so no later call repeats an earlier one for those names.
     pub(super) fn supersede(&self, cluster: ClusterId, done: &Intent) {
         let ended = Vec::from_iter(self.lock().doubts.extract_if(.., |it| it.intent.overlaps(done)));
-        ended
-            .into_iter()
-            .filter_map(|it| it.note.or_else(|| it.intent.note(cluster)))
-            .for_each(EditNote::remove);
+        ended.into_iter().filter_map(|it| it.intent.note(cluster)).for_each(EditNote::remove);
     }
 
     pub(super) fn note_created(&self, tables: &[Table], known: &TableSet) {
@@ -131,11 +134,6 @@ impl Unfinished {
 
     pub(super) fn has_created(&self, table: TableId) -> bool {
         self.lock().created.contains(&table)
-    }
-
-    /// Leaves the doubts to the next client that makes the same calls.
-    pub(super) fn hand_over(&self) {
-        self.lock().doubts.iter_mut().for_each(|it| it.note = None);
     }
 }
 
@@ -150,11 +148,13 @@ impl Attempt<'_> {
 impl Drop for Attempt<'_> {
     fn drop(&mut self) {
         let Some(sent) = self.in_doubt.take() else {
-            return self.note.take().into_iter().for_each(EditNote::remove);
+            let end = if self.is_repeat { EditNote::complete } else { EditNote::remove };
+            return self.note.take().into_iter().for_each(end);
         };
         // Its age counts from now.
         self.note.iter_mut().for_each(|note| note.write(&sent));
-        let note = self.note.take().filter(|_| matches!(self.intent, Intent::Rename { swaps: true, .. }));
+        let is_swap = matches!(self.intent, Intent::Rename { swaps: true, .. });
+        let note = self.note.take().filter(|_| is_swap).and_then(EditNote::unlock);
         self.all.lock().doubts.push(Doubt { intent: self.intent.clone(), sent, ended: Instant::now(), note });
     }
 }

@@ -1,11 +1,13 @@
 //! The one order of all snapshots in a folder, whatever their series. Retention, chains and restores all go by it.
 //!
 //! A run lists the folder before its cut, and gives its snapshot the next number. So a snapshot comes after all that were begun
-//! before its run, whatever the clocks say. Only overlapping runs can share a number, and their names then decide.
+//! before its run, whatever the clocks say. A number is also at least the clock's milliseconds, so snapshots that were taken
+//! in two folders and then copied into one merge by their times. Among equal numbers, the names decide.
 //!
 //! A snapshot without a number gets one from the rules in [`Order::of`], which the next run writes down.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 
@@ -18,48 +20,42 @@ const OVERTAKEN_PREFIX: &str = "_overtaken-";
 
 pub(super) struct Order {
     numbers: BTreeMap<String, u64>,
-    /// Those whose numbers are in no marker yet, the oldest first.
+    /// Those whose numbers are in no marker yet, by name.
     unrecorded: Vec<String>,
+    /// The clock just after the listing, and so before any cut that follows it.
+    listed_at_ms: u64,
 }
 
 impl Order {
     pub(super) fn of(Listing { files, subfolders }: &Listing) -> Self {
-        let mut numbers = BTreeMap::new();
+        let mut numbers = BTreeMap::<String, u64>::new();
         for (word, name) in Marker::Order.all(files) {
-            // Two runs may have numbered the same snapshot, and the lower number comes first in a listing.
-            if let Ok(number) = word.parse() {
-                numbers.entry(name.to_owned()).or_insert(number);
+            // Two runs may have numbered the same snapshot.
+            if let Ok(number) = word.parse::<u64>() {
+                numbers.entry(name.to_owned()).and_modify(|it| *it = number.min(*it)).or_insert(number);
             }
         }
-        let mut order = Self { numbers, unrecorded: Vec::new() };
         let is_overtaken = |name: &str| files.contains_key(&format!("{OVERTAKEN_PREFIX}{name}"));
+        let overtaken = numbers.iter().filter(|(name, _)| is_overtaken(name));
+        let after_overtaken = overtaken.map(|(_, number)| number.saturating_add(1)).max().unwrap_or(0);
 
-        // An earlier release has marked these, and has done so since the last run that wrote numbers.
-        let mut marked = Vec::from_iter(Marker::Series.all(files).map(|(_, name)| name));
-        marked.sort_by_cached_key(|name| (!is_overtaken(name), *name));
-        for name in marked {
-            order.add(name, Self::next);
+        // An earlier release has taken the others. They may have been copied here long after that, so only their names tell when.
+        let marked = Marker::Series.all(files).map(|(_, name)| name);
+        let names = BTreeSet::from_iter(marked.chain(subfolders.iter().map(String::as_str)));
+        let mut unrecorded = Vec::new();
+        for name in names {
+            let Some(time) = time_of(name).filter(|_| !numbers.contains_key(name)) else { continue };
+            let earlier = numbers.range(..name.to_owned()).map(|(_, number)| *number);
+            let number = earlier.fold(milliseconds(time).max(after_overtaken), u64::max);
+            numbers.insert(name.into(), if is_overtaken(name) { 0 } else { number });
+            unrecorded.push(name.to_owned());
         }
-        // The others are kept for good, or were copied here, perhaps long after they were taken. Only their names tell when.
-        for name in subfolders.iter().filter(|name| time_of(name).is_some()) {
-            order.add(name, |order| {
-                let earlier = order.numbers.range(..name.clone()).filter(|_| !is_overtaken(name));
-                earlier.map(|(_, number)| *number).max().unwrap_or(0)
-            });
-        }
-        order
-    }
-
-    fn add(&mut self, name: &str, number: impl FnOnce(&Self) -> u64) {
-        if !self.numbers.contains_key(name) {
-            self.numbers.insert(name.into(), number(self));
-            self.unrecorded.push(name.into());
-        }
+        Self { numbers, unrecorded, listed_at_ms: milliseconds(SystemTime::now()) }
     }
 
     /// The number of a snapshot that is cut after this listing.
     pub(super) fn next(&self) -> u64 {
-        self.numbers.values().max().map_or(1, |last| last.saturating_add(1))
+        self.numbers.values().max().map_or(1, |last| last.saturating_add(1)).max(self.listed_at_ms)
     }
 
     /// It is greater for a newer snapshot.
@@ -73,14 +69,18 @@ impl Order {
         names
     }
 
-    /// Gives this snapshot the [next](Self::next) number. The oldest are written first, so an interruption changes no place.
+    /// Gives this snapshot the [next](Self::next) number. The others are written first, so that they stay before it.
     pub(super) async fn append(&self, folder: &Folder, name: &str) -> Result<()> {
         let unrecorded = self.unrecorded.iter().map(|name| self.place(name));
         for (number, name) in unrecorded.chain([(self.next(), name)]) {
-            Marker::Order.put(folder, &format!("{number:012}"), name).await?;
+            Marker::Order.put(folder, &format!("{number:015}"), name).await?;
         }
         Ok(())
     }
+}
+
+fn milliseconds(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).map_or(0, |it| it.as_millis() as u64)
 }
 
 #[cfg(test)]
@@ -109,7 +109,12 @@ mod tests {
 
     #[test]
     fn a_snapshot_from_after_a_rollback_is_the_newest_and_one_from_an_archive_is_not() {
-        let files = [("_order-1-", 5), ("_order-2-", 4), ("_series-a-", 3)];
-        assert_eq!(hours_in_order(&[1, 3, 4, 5], &files), [1, 5, 4, 3]);
+        let [first, second] =
+            [1, 2].map(|it| format!("_order-{}-", milliseconds(time_of(&name(5)).unwrap()) + it));
+        let mut files = vec![(&*first, 5), (&second, 4), ("_series-a-", 2), ("_series-a-", 6)];
+        assert_eq!(hours_in_order(&[1, 2, 4, 5, 6], &files), [1, 2, 5, 4, 6]);
+        // The clock was behind after the rollback.
+        files.splice(2.., [("_series-a-", 3), ("_overtaken-", 4), ("_overtaken-", 5)]);
+        assert_eq!(hours_in_order(&[3, 4, 5], &files), [5, 4, 3]);
     }
 }

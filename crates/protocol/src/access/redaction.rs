@@ -19,11 +19,13 @@ impl Prefix {
             }
             Answer::Map(MapUpdate::Whole(map)) => {
                 let map = Arc::make_mut(map);
+                // Mere numbers, by which a follower tells a drop from a rename out of the prefix. It cannot see a table
+                // out there that a restore has put in the place of its own, so an origin counts as gone only with the last such table.
+                map.tombstones =
+                    map.tombstones.of_tables(map.tables.tables.iter().chain(&map.vacated)).into();
                 self.redact_tables(&mut map.tables);
                 map.quotas.retain(|prefix, _| self.overlaps(prefix));
                 map.vacated.retain_mut(|table| self.shows(table));
-                // Mere numbers, by which a follower tells a drop from a rename out of the prefix.
-                map.tombstones = map.tombstones.of_tables().into();
                 map.next_writer_ids = Arc::default();
                 // A table may have been restored under a name outside the prefix.
                 let own = map.tables.visible().filter(|it| map.was_restored_as(it.id, &it.name));

@@ -1,0 +1,76 @@
+"""Changes of tables and folders that the one who acts next cannot see."""
+
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, Cluster, StartCluster
+from old.make_sample import TRAINED
+from snapshots import count, counters
+from test_changes_made_once import on_another_machine, run_until_it_shows
+from test_copies_before_finalize import trainable_pair
+from test_follow import Follow, assert_level, contents, count_up, follow
+from test_follow_alterations import train
+from test_incremental import restored_count
+from test_old_releases import open_folders, unpack
+from test_series_and_clocks import take_at
+from test_table_races import filled
+
+__all__ = ["follow"]  # a fixture
+
+
+@pytest.mark.open_bug("The retry of a drop or a swap from another machine is a new change")
+def test_the_retry_of_a_drop_from_another_machine_spares_a_new_table(start_cluster: StartCluster) -> None:
+    command = ["tables", "drop", "t"]
+    with (cluster := start_cluster(2, replicas=1)).connect() as job:
+        filled(job, "t", 1)
+        run_until_it_shows(cluster, command, lambda: not job.tables())
+        filled(job, "t", 2)
+        with on_another_machine(cluster):
+            cluster.run(*command, check=False)
+        assert "t" in job.tables()
+
+
+@pytest.mark.isolated
+@pytest.mark.open_bug("Before `finalize`, an idle worker's first pushes after a swap go to the old table")
+def test_no_push_is_saved_in_a_swapped_out_table_before_finalize(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = open_folders(start_cluster, unpack("level-3", tmp_path), TRAINED, 3)
+    with cluster.connect() as operator, suppress(embedps.PushError), cluster.connect() as worker:
+        (table := worker.table("live", 1)).push([7], np.ones((1, 1), np.float32)).result(PATIENCE_S)
+        operator.rename_table(operator.clone_table("live", "next"), "live", swap=True)
+        assert table.push([7], np.ones((1, 1), np.float32)).exception(PATIENCE_S)
+
+
+@pytest.mark.isolated
+@pytest.mark.open_bug(
+    "Before `finalize`, a running follower overwrites training on a table that it took over"
+)
+def test_a_running_follower_spares_a_table_that_is_trained_before_finalize(
+    start_cluster: StartCluster, follow: Follow, tmp_path: Path
+) -> None:
+    source, destination = pair = trainable_pair(start_cluster, tmp_path)
+    assert_level(follower := follow(*pair, "--overwrite", "t"), *pair)
+    with destination.connect() as job:
+        train(job.table("t"))
+    trained = contents(destination)
+    count_up(source)
+    follower.wait_until_level()
+    assert contents(destination) == trained
+
+
+@pytest.mark.open_bug("Snapshots that are copied into another series are placed by the clock")
+def test_a_series_whose_clock_was_once_ahead_stays_older_in_another_folder(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    (table, _), old, new = counters(client, name), tmp_path / "old", tmp_path / "new"
+    for offset, folder in ("+1h", old), ("+0", old), ("+0", new):
+        count(table).result(PATIENCE_S)
+        take_at(cluster, offset, folder, table.name, "--keep=1")
+    shutil.copytree(old, new, dirs_exist_ok=True)
+    assert restored_count(client, table.name, new) == 4

@@ -213,8 +213,12 @@ impl Node {
         // An old log may no longer go with the checkpoint, which alone shows that the child never opened. The checkpoint then decides.
         let is_moot =
             |record: &&Contents| is_abandoned && record.has_only_bequests() && !self.has_unknown_file(shard);
-        let judged = left.record.as_ref().filter(|it| !is_moot(it)).into_iter().chain(&left.checkpoint);
-        let verdict = if is_member { Verdict::Held } else { self.remains.judge(&mut self.cx, shard, judged) };
+        let judged = Vec::from_iter(left.iter().filter(|it| !is_moot(it)));
+        let verdict = if is_member {
+            Verdict::Held
+        } else {
+            self.remains.judge(&mut self.cx, shard, judged.into_iter())
+        };
         let is_in_hand = !is_vacant || (is_listed && !left.iter().all(Contents::is_known));
         if (verdict != Verdict::Unproven || is_in_hand) && !self.cx.asides.is_stuck(shard) {
             self.remains.watches.entry(shard).and_modify(|it| it.alarm_at = self.cx.now + PATIENCE);

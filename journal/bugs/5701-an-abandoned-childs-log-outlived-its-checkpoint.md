@@ -10,4 +10,4 @@ I first blamed a crash between the two erasures, and ordered them. Two other see
 
 **Fix.** Such a log needs no proof of its own if it has no push and does not open the child, and the checkpoint can be read or is gone. The checkpoint is judged as before.
 
-**Test.** Those seeds. There is no story for it.
+**Test.** Seeds 34, 49, 549, 595 and 1162 with `--splits`, as of this fix. There is no story for it.

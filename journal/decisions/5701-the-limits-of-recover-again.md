@@ -23,7 +23,7 @@ That a crash of most nodes loses pushes in memory mode is what that mode trades 
 A rename or a swap that gives a table a staged name already ends the restore. What was left is a table that is created between the restore's last check and its last step.
 A restore that was to replace nothing now sends the step of a clone, which gives up in that case. No test covers it, since the window is one round trip and has no failpoint.
 A restore that does replace tables can still hit one that is created in that window. Level 2 has no step that names the replaced tables. Refusing such restores would take away the way back from a bad upgrade, just when it may be needed.
-The `recover` of 0.4.0 is another release's program, and no change of ours reaches it.
+I had no time for repeated changes at level 2, or for the restored tables that `recover` can miss there. The `recover` of 0.4.0 is another release's program, and no change of ours reaches it.
 
 ## A rollback to just before a push (K3): stays
 

@@ -11,3 +11,5 @@ I first blamed a crash between the two erasures, and ordered them. Two other see
 **Fix.** Such a log needs no proof of its own if it has no push and does not open the child, and the checkpoint can be read or is gone. The checkpoint is judged as before.
 
 **Test.** Seeds 34, 49, 549, 595 and 1162 with `--splits`, as of this fix. There is no story for it.
+
+**Still open.** Seed 579 fails with the same message after a damaged checkpoint, when the split is given up during the copy. I have not traced it.

@@ -384,6 +384,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5601: Rows expired while a push arrived under a standing grant (L123)](5601-rows-expired-under-a-standing-grant.md)
 - [5602: A split deleted rows whose push was still arriving (L124)](5602-a-split-expired-arriving-rows.md)
 - [5609: Rows expired while their push lay at a paused entry node](5609-rows-expired-beside-a-paused-entry-node.md)
+- [5615: Rows expired while a slow push was sent for the second time](5615-a-resent-push-lost-its-hold.md)
 
 ## Hostile input, tokens and secrets
 
@@ -466,6 +467,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5506: A push outwaited the timeout that its caller gave](5506-a-push-outwaited-its-timeout.md)
 - [5507: A signal's handler hung on the prefetch that it had interrupted](5507-a-signals-handler-hung-on-a-prefetch.md)
 - [5613: In a crowd, a push stayed at a second leader that hung](5613-a-push-stayed-at-a-second-leader.md)
+- [5616: Open: one message that takes over 30 s fails a call without a timeout](5616-a-long-message-shows-no-progress.md)
 
 ## Changes to tables
 

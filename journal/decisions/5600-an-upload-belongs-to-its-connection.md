@@ -16,6 +16,8 @@ Each earlier fix had carried one more piece of a leader's memory across one more
 The node holds back the sweeps of that team's tables in all shards that it leads, and from level 4 on tells the voters of its shards and of their descendants.
 The hold lingers for as long as the upload took, between 1 and 12 s. A push that a leader sees during a hold is awaited from the hold's start, so it survives a wait in line, a decline and a second upload.
 
+An upload that [fails](../bugs/5615-a-resent-push-lost-its-hold.md) holds for as long as its team has any other.
+
 **Why it is safe.** The argument of [3030](3030-sweeps-lag-behind-waiting-pushes.md) needs only that a sweep lags by the oldest wait. An upload is one more wait, and a longer lag deletes nothing more.
 It does not stop the shard's age, since it may be for another shard. This is an argument and a set of tests, and not an exhaustive model.
 

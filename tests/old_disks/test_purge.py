@@ -74,5 +74,9 @@ def test_a_drained_node_is_not_empty_until_it_is_purged(start_cluster: StartClus
     drain = cluster.run("drain", keeper.address, check=False)
     assert drain.returncode == 1 and "SET ASIDE" in drain.stderr and files_aside(keeper)
     cluster.wait_settled([keeper])
+    keeper.stop()
+    assert "is empty" not in cluster.run("drain", keeper.address).stdout
+    keeper.start()
+    eventually(lambda: set_aside(cluster), "the alarm")
     cluster.run("purge", "--yes")
     assert "is empty" in cluster.run("drain", keeper.address).stdout

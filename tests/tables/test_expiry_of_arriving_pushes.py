@@ -1,7 +1,8 @@
 """A push keeps its rows alive from its first byte until it is saved, however narrow its worker's link."""
 
 import threading
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 import numpy as np
@@ -29,7 +30,7 @@ def beside_another_worker(cluster: Cluster, has_grant: bool) -> Iterator[embedps
 
         def train() -> None:
             while not done.wait(0.2):
-                table.push(IDS[:64] + ROWS, GRADIENTS[:64]).result(PATIENCE_S)
+                table.push(IDS[:4] + ROWS, GRADIENTS[:4]).result(PATIENCE_S)
 
         def has_expired() -> bool:
             return not table.pull([2 * ROWS]).any()
@@ -49,8 +50,8 @@ def beside_another_worker(cluster: Cluster, has_grant: bool) -> Iterator[embedps
             trainer.join()
 
 
-def push_slowly(table: embedps.Table, link: Proxies, seconds: float) -> embedps.Handle:
-    """The first bytes, as many as the push has, take so long on each connection."""
+def pace(seconds: float) -> Callable[[bytes], None]:
+    """The next bytes, as many as the push has, take so long on each connection."""
     left = GRADIENTS.nbytes
 
     def delay(data: bytes) -> None:
@@ -58,7 +59,11 @@ def push_slowly(table: embedps.Table, link: Proxies, seconds: float) -> embedps.
         if (left := left - len(data)) > 0:
             elapse(seconds * len(data) / GRADIENTS.nbytes, "the link's pace")
 
-    link.on_request = delay
+    return delay
+
+
+def push_slowly(table: embedps.Table, link: Proxies, seconds: float) -> embedps.Handle:
+    link.on_request = pace(seconds)
     return table.push(IDS, GRADIENTS)
 
 
@@ -91,6 +96,23 @@ def test_rows_outlive_a_push_that_arrives_slowly_at_an_entry_node(
     proxies.closed_to_clients.append(steady_leader(cluster, 0))
     with beside_another_worker(cluster, has_grant=True) as table:
         assert count_lost_rows(table, push_slowly(table, proxies, 2 * LIFETIME_S)) == 0
+
+
+def test_rows_outlive_a_slow_push_that_is_sent_again(start_cluster: StartCluster, proxies: Proxies) -> None:
+    """Its connection is reset once the rows' lifetime is over, and the second attempt is slow too."""
+    cluster = start_cluster(1, shards=1, replicas=1, prepare=proxies.attach)
+    with beside_another_worker(cluster, has_grant=True) as table:
+        push, reset_at = push_slowly(table, proxies, 4 * LIFETIME_S), time.monotonic() + LIFETIME_S + 2
+        delay = proxies.on_request
+
+        def reset_once(data: bytes) -> None:
+            if time.monotonic() > reset_at and len(data) > 8 * GRADIENTS[0].nbytes:
+                proxies.on_request = pace(RETRY_PATIENCE_S + LIFETIME_S)
+                raise ConnectionResetError
+            delay(data)
+
+        proxies.on_request = reset_once
+        assert count_lost_rows(table, push) == 0
 
 
 def test_rows_outlive_a_split_while_their_push_arrives(start_cluster: StartCluster, proxies: Proxies) -> None:

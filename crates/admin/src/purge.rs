@@ -251,15 +251,17 @@ impl Admin {
         Ok(purge)
     }
 
-    /// Fails if any of the nodes has files set aside, which would go with its disk.
+    /// Fails if any of the nodes has files set aside, which would go with its disk. Returns those that do not answer.
     pub async fn check_nothing_set_aside(
         &self,
         map: Arc<ClusterMap>,
         nodes: &BTreeSet<Address>,
-    ) -> Result<(), Error> {
+    ) -> Result<BTreeSet<Address>, Error> {
         let reports = self.survey_from(map).await.reports;
         match Vec::from_iter(nodes.iter().filter(|it| reports.get(*it).is_some_and(|it| it.has_set_aside))) {
-            keepers if keepers.is_empty() => Ok(()),
+            keepers if keepers.is_empty() => {
+                Ok(nodes.iter().filter(|it| !reports.contains_key(*it)).cloned().collect())
+            }
             keepers => Err(Error::Invalid(format!(
                 "no replicas are left, but files are SET ASIDE on {}, which may hold pushes that the cluster has lost. Keep \
                  that disk until `embedps purge` has deleted them",

@@ -60,7 +60,7 @@ pub(crate) async fn verify(args: args::Verify) -> Outcome {
 
 pub(crate) async fn drain(args: args::Drain) -> Outcome {
     Credentials::from_env()?.require_owner()?;
-    let (admin, nodes) = (args.cluster.admin()?, args.nodes.into_iter().collect());
+    let (admin, mut nodes) = (args.cluster.admin()?, args.nodes.into_iter().collect());
     let outcome = if args.undo {
         admin.undo_drain(&nodes).await?;
         "takes its share again"
@@ -82,7 +82,13 @@ pub(crate) async fn drain(args: args::Drain) -> Outcome {
         "has restarted, and takes its share again"
     } else {
         let map = admin.drain(&nodes, tell).await?;
-        admin.check_nothing_set_aside(map, &nodes).await?;
+        for node in admin.check_nothing_set_aside(map, &nodes).await? {
+            show(format_args!(
+                "{node} has no replicas any more. It does not answer, so its disk may have files that are set aside. If it has \
+                 raised that alarm, keep the disk.\n"
+            ))?;
+            nodes.remove(&node);
+        }
         "is empty, and can be shut down"
     };
     nodes.iter().try_for_each(|node| show(format_args!("{node} {outcome}.\n")))

@@ -159,6 +159,8 @@ impl ClientConnection<'_> {
             let request = arrival.decode()?;
             upload.arrived(&request.op);
             self.hand_on(vec![request], permit);
+        } else {
+            self.inbox.upload_failed(self.id);
         }
         Ok(())
     }

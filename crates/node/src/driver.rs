@@ -224,6 +224,7 @@ impl Driver {
             FromClient::Opened(id, responses) => self.clients.open(id, responses),
             FromClient::Requests(id, requests) => self.handle_requests(id, requests),
             FromClient::Upload(id, Some(since)) => self.node.begin_upload((id, self.clients.team(id)), since),
+            FromClient::UploadFailed(id) => self.node.fail_upload(embedps_net::now(), id),
             FromClient::Upload(id, None) => self.node.end_upload(embedps_net::now(), id),
             FromClient::Closed(id) => {
                 self.node.note_closed(embedps_net::now(), id);

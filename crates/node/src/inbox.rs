@@ -41,6 +41,8 @@ pub(crate) enum FromClient {
     Requests(ConnectionId, Requests),
     /// Since when an [upload](crate::slow_pushes) has lasted, or `None` at its end.
     Upload(ConnectionId, Option<Time>),
+    /// Its request was turned away for being too slow.
+    UploadFailed(ConnectionId),
     Closed(ConnectionId),
 }
 
@@ -135,6 +137,10 @@ pub(crate) fn new(
 impl Inbox {
     pub(crate) fn post(&self, input: Urgent) {
         let _ = self.urgent.send(input);
+    }
+
+    pub(crate) fn upload_failed(&self, id: ConnectionId) {
+        let _ = self.clients.send(FromClient::UploadFailed(id));
     }
 
     pub(crate) fn upload(&self, id: ConnectionId, since: Option<Time>) {

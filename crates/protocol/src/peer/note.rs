@@ -121,8 +121,18 @@ pub enum Note {
     Pong,
     /// From the catalog's leader, from level 2 on: how many other nodes keep rows on this one's file system.
     DiskSharers(u32),
-    /// From level 4 on: for how long each team's oldest push has been arriving at the sender. It replaces the last such note.
-    Uploads(Vec<(crate::Team, Duration)>),
+    /// From level 4 on: the pushes that are slow to arrive at the sender. It replaces the last such note.
+    Uploads(Vec<UploadWait>),
+}
+
+/// For how long a team's oldest push has been arriving at a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct UploadWait {
+    pub team: crate::Team,
+    pub wait: Duration,
+    /// Whether its client has to send it again.
+    pub has_failed: bool,
 }
 
 impl Note {

@@ -24,7 +24,7 @@ pub use self::levels::check_levels;
 pub(crate) use self::levels::not_understood;
 pub(crate) use self::outbox::Outbox;
 use crate::Config;
-use crate::asker::Asker;
+use crate::asker::{Asker, Route};
 use crate::buffers::Buffers;
 use crate::disk::{Found, LogOp, Record, Ticket};
 use crate::erasure::Asides;
@@ -120,9 +120,17 @@ impl Context {
         map_claim: Option<Box<SignedClaim>>,
         result: Result<Answer, Decline>,
     ) {
+        self.note_failed_upload(to, &result);
         let response =
             Response { leader, map_version: self.map_version(), map_claim, ..Response::bare(to.id, result) };
         self.out.respond(to, response);
+    }
+
+    /// A leader that is only busy [awaits](crate::push::Aging) the push itself. After any other decline it may go elsewhere.
+    pub(crate) fn note_failed_upload(&mut self, to: Asker, result: &Result<Answer, Decline>) {
+        if result.as_ref().is_err_and(|it| *it != Decline::Busy) && !matches!(to.route, Route::Relay { .. }) {
+            self.env.uploads.fail(self.env.now, to.connection);
+        }
     }
 
     /// See [`Outbox::cover`].

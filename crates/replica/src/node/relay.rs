@@ -95,6 +95,7 @@ impl Node {
                 epoch: Epoch::NONE,
                 team: Team::UNCONFINED,
             };
+            self.cx.note_failed_upload(asker, &response.result);
             self.cx.out.respond(asker, Response { map_version: self.cx.map_version(), ..response });
         }
     }

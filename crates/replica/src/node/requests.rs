@@ -44,6 +44,7 @@ impl Node {
         self.leader_watchers.forget(connection);
         self.offers.forget(connection);
         self.end_upload(now, connection);
+        self.fail_upload(now, connection);
     }
 
     /// The driver has answered these under the shard's [`Output::Permit`]. Tell the node once a tick, and before a report.

@@ -11,6 +11,7 @@ use embedps_protocol::{Address, ClusterMap, HashRange, Level, ShardId, Team, Tim
 
 use super::Node;
 use crate::ConnectionId;
+use crate::context::Env;
 
 /// How often the other nodes hear of uploads that go on.
 const TELLING_PERIOD: Duration = Duration::from_millis(200);
@@ -25,10 +26,12 @@ pub(super) struct UploadAudience {
 impl Node {
     /// Requests have been arriving on the connection `since` then, and are slow to. Call [`Node::end_upload`] when they have.
     pub fn begin_upload(&mut self, (on, team): (ConnectionId, Team), since: Time) {
-        let mut tables = self.cx.map.iter().flat_map(|map| &map.tables.tables);
-        if tables.any(|table| table.spec.expire_after_s.is_some()) {
-            self.cx.env.uploads.begin(on, team, since);
-        }
+        self.cx.env.uploads.begin(on, team, since);
+    }
+
+    /// The driver has turned the connection's last request away.
+    pub fn fail_upload(&mut self, now: Time, on: ConnectionId) {
+        self.cx.env.uploads.fail(now, on);
     }
 
     /// The connection's upload has arrived, or its link counts as cut.
@@ -39,9 +42,11 @@ impl Node {
     /// At each tick.
     pub(super) fn tell_of_uploads(&mut self) {
         let (now, audience) = (self.cx.now, &mut self.upload_audience);
-        self.cx.env.uploads.tick(now);
-        let own = self.cx.uploads.own();
-        if (own.is_empty() && audience.shards.is_empty()) || now < audience.next_at {
+        let Env { uploads, map, .. } = &mut self.cx.env;
+        let mut tables = map.iter().flat_map(|map| &map.tables.tables);
+        uploads.tick(now, || tables.any(|table| table.spec.expire_after_s.is_some()));
+        let waits = uploads.waits(now);
+        if (waits.is_empty() && audience.shards.is_empty()) || now < audience.next_at {
             return;
         }
         let Some(map) = self.cx.map.clone().filter(|_| self.cx.levels.active >= Level::FOURTH) else {
@@ -53,9 +58,8 @@ impl Node {
         let voters = shards.filter_map(|shard| map.placement(shard)).flat_map(|it| &it.members.voters);
         let nodes: BTreeSet<&Address> =
             voters.map(|it| &it.node).filter(|it| **it != self.cx.address).collect();
-        let waits = Vec::from_iter(own.iter().map(|(team, since)| (*team, now - now.min(*since))));
         nodes.into_iter().for_each(|node| self.cx.send(node, Note::Uploads(waits.clone())));
-        if own.is_empty() {
+        if waits.is_empty() {
             audience.shards.clear();
         }
     }

@@ -90,7 +90,7 @@ def test_a_loader_with_persistent_workers_begins_again(client, name, tmp_path):
     """It gives the same iterator each time."""
     job, order = Job(client, name, tmp_path, "pipeline"), []
     loader = DataLoader(torch.arange(7), 1, sampler=order, num_workers=1, persistent_workers=True)
-    for end in 5, 6:
+    for end in 4, 6:
         order[:] = range(job.checkpoints.roll_back(), 7)
         job.batches = iter(loader)
         job.take(range(2, end))

@@ -788,6 +788,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5433: To a team's follower, a restore and a rename looked like a drop](5433-a-restore-looked-like-a-drop-to-a-team.md)
 - [5434: The width of a table in a forged map overflowed](5434-a-forged-width-overflowed.md)
 - [5435: The drop of `_follow` in a failover armed `--overwrite` again](5435-a-failover-armed-overwrite-again.md)
+- [5436: A restore or a second rename let pushes through the name fence](5436-gaps-in-the-name-fence.md)
 - [5805: After a swap, `changes` could return the retired table's rows](5805-changes-returned-a-retired-table.md)
 - [5806: A cursor that was used again missed a swap that was taken back](5806-a-cursor-missed-a-swap-that-was-taken-back.md)
 

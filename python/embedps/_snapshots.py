@@ -186,6 +186,11 @@ def restore(
         print(f"embedps: restored the snapshot in {chosen}", file=sys.stderr, flush=True)
     for warning in warnings:
         _exit_code.warn(warning)
+    # To refuse a push under a name that has gone to another table, the map must have the restored one.
+    opened = [it._native for reference in connection.tables.copy() if (it := reference()) is not None]
+    present_names = {it.origin: it.name for it in placed}
+    if any(present_names.get(it.origin, it.name) != it.name for it in opened):
+        native.tables(timeout)
     for table in placed:
         renew(connection, table)
     return json.loads(metadata)

@@ -431,7 +431,7 @@ def renew_all(connection: Connection, natives: list[_native.Table]) -> None:
         if (table := reference()) is not None:
             native = by_origin.get(table._native.origin)
             if native is not None and native.replaces(table._native):
-                table._native = native
+                table._native = table._native.renewed(native)
 
 
 def promote_clone(connection: Connection, renamed: _native.Table) -> None:

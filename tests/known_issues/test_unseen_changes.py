@@ -74,3 +74,17 @@ def test_a_series_whose_clock_was_once_ahead_stays_older_in_another_folder(
         take_at(cluster, offset, folder, table.name, "--keep=1")
     shutil.copytree(old, new, dirs_exist_ok=True)
     assert restored_count(client, table.name, new) == 4
+
+
+@pytest.mark.open_bug(
+    "A worker that has changed a table since a rename can push to it after its name has gone"
+)
+def test_no_push_is_saved_once_the_name_has_gone_though_the_worker_has_set_a_rate(
+    cluster: Cluster, client: embedps.Client, name: str
+) -> None:
+    with suppress(embedps.PushError, embedps.TableNotFound), cluster.connect() as worker:
+        (table := worker.table(name, 1)).push([7], np.ones((1, 1), np.float32)).result(PATIENCE_S)
+        client.rename_table(name, f"{name}-old")
+        table.set_lr(0.5)
+        client.rename_table(client.table(f"{name}-next", 1), name)
+        assert table.push([7], np.ones((1, 1), np.float32)).exception(PATIENCE_S)

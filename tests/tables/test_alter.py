@@ -156,7 +156,7 @@ def test_workers_and_writers_stay_with_a_renamed_table(
         assert worker.table(f"{name}-new").pull([7]).item() == -3 and name not in worker.tables()
 
 
-@pytest.mark.parametrize("by", ["a swap", "two renames", "a rename and a clone"])
+@pytest.mark.parametrize("by", ["a swap", "two renames", "three renames", "a rename and a clone"])
 def test_no_push_is_saved_in_a_table_whose_name_has_gone_to_another(
     cluster: Cluster, client: embedps.Client, name: str, by: str
 ) -> None:
@@ -167,8 +167,9 @@ def test_no_push_is_saved_in_a_table_whose_name_has_gone_to_another(
         if by == "a swap":
             operator.rename_table(operator.clone_table(name, old), name, swap=True)
         else:
-            renamed = operator.rename_table(name, old)
-            clone = operator.clone_table(old, f"{name}-new" if by == "two renames" else name)
+            interim = operator.rename_table(name, f"{name}-away").name if by == "three renames" else name
+            renamed = operator.rename_table(interim, old)
+            clone = operator.clone_table(old, f"{name}-new" if "renames" in by else name)
             operator.rename_table(clone, name)
             renamed.push([8], ONE).result(PATIENCE_S)
     with pytest.raises(embedps.PushError, match="another table has taken the name"):
@@ -206,6 +207,8 @@ def test_after_a_swap_a_job_saves_and_restores_its_own_table(
     client.snapshot(tmp_path, tables=[ours]).result(PATIENCE_S)
     client.push_many({client.table(ours.name): ([7], ONE), client.table(theirs.name): ([7], 10 * ONE)})
     client.restore(tmp_path)
+    with pytest.raises(embedps.TableNotFound, match="its name has gone to another table"):
+        ours.push([7], ONE)
     assert (ours.name, ours.pull([7]).item()) == (f"{name}-b", -1)
     assert (theirs.name, theirs.pull([7]).item()) == (name, -20)
 

@@ -71,6 +71,11 @@ impl Table {
         self.origin() == old.origin() && self.0.id > old.0.id
     }
 
+    /// The table that [replaces](Self::replaces) it, under the name by which this one was opened.
+    fn renewed(&self, new: &Self) -> Self {
+        self.changed_to(new.0.clone())
+    }
+
     /// Within a cluster, it stays the same through renames. A restore gives a new one.
     #[getter]
     fn id(&self) -> u64 {

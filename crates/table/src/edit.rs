@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Alteration, Rate, Table, TableId, TableSet};
 
 /// A table that is renamed more often would free its oldest, so clients refuse that.
-const MAX_FORMER_NAMES: usize = 64;
+pub(crate) const MAX_FORMER_NAMES: usize = 64;
 const MAX_FORMER_NAMES_AT_FIRST_LEVEL: usize = 4;
 
 /// One such change.

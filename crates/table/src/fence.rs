@@ -8,15 +8,16 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::edit::MAX_FORMER_NAMES;
 use crate::{Table, TableSet, name_hash};
 
 /// What the catalog notes about a table that has been renamed. Since level 4.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NameFence {
     /// Whoever has opened the table before this version may not push to it.
     min_version: u64,
-    /// Its last rename, until another table takes the name.
-    pending: Option<Rename>,
+    /// Its renames, the latest first, until another table takes the name.
+    pending: Vec<Rename>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,7 +27,7 @@ struct Rename {
 }
 
 impl NameFence {
-    /// It changes whenever another table takes the name that this one had last, and is 0 until then.
+    /// It changes whenever another table takes a name that this one had, and is 0 until then.
     pub fn min_version(&self) -> u64 {
         self.min_version
     }
@@ -58,21 +59,25 @@ impl TableSet {
     pub fn note_renames(&mut self, before: &Self) {
         for table in self.tables.iter_mut().filter(|it| it.version > before.version) {
             if let Some(old) = before.get(table.id).filter(|old| old.name != table.name) {
-                table.fence.pending =
-                    Some(Rename { old_name_hash: name_hash(&old.name), version: table.version });
+                let (pending, own) = (&mut table.fence.pending, name_hash(&table.name));
+                pending.retain(|it| it.old_name_hash != own);
+                pending.insert(0, Rename { old_name_hash: name_hash(&old.name), version: table.version });
+                pending.truncate(MAX_FORMER_NAMES);
             }
         }
     }
 
     /// Call it after each change that may give a table a name.
     pub fn fence_displaced(&mut self) {
-        if self.tables.iter().all(|it| it.fence.pending.is_none()) {
+        if self.tables.iter().all(|it| it.fence.pending.is_empty()) {
             return;
         }
         let taken = BTreeSet::from_iter(self.visible().map(|it| name_hash(&it.name)));
         for Table { fence, .. } in &mut self.tables {
-            if let Some(rename) = fence.pending.take_if(|it| taken.contains(&it.old_name_hash)) {
-                fence.min_version = rename.version;
+            // The fence of a later rename covers the earlier ones.
+            if let Some(at) = fence.pending.iter().position(|it| taken.contains(&it.old_name_hash)) {
+                fence.min_version = fence.pending[at].version;
+                fence.pending.truncate(at);
             }
         }
     }
@@ -95,7 +100,9 @@ mod tests {
         let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
         let opened = [(1, "a"), (2, "b")].map(|(id, name)| Table::new(TableId(id), name.into(), spec));
         let mut set = TableSet { version: 2, tables: opened.to_vec() };
-        edit(&mut set, "a", TableEdit::Rename("old".into()));
+        for (name, new_name) in [("a", "away"), ("away", "a"), ("a", "interim"), ("interim", "old")] {
+            edit(&mut set, name, TableEdit::Rename(new_name.into()));
+        }
         assert_eq!(set.displaced(&opened[0]), None);
 
         let reopened = set.named("old").unwrap().clone();

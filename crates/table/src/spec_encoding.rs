@@ -107,7 +107,7 @@ impl Serialize for Table {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self { id, name, spec, rate, version, staged, origin, former_names, fence } = self;
         let standing = if !fence.is_empty() {
-            Standing::Fenced(*staged, former_names.clone(), *fence)
+            Standing::Fenced(*staged, former_names.clone(), fence.clone())
         } else if former_names.is_empty() {
             staged.map_or(Standing::InPlace, Standing::Staged)
         } else {

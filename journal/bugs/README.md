@@ -671,6 +671,16 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5131: `save` could stay refused after a replay](5131-a-save-stayed-refused-after-a-replay.md)
 - [5132: A job with `offsets` went back after any `recover` or restore](5132-offsets-went-back-needlessly.md)
 - [5133: A long replay by hand damaged the dense layers in silence](5133-a-long-replay-by-hand.md)
+- [5140: A restore of one table took all tables back](5140-one-restored-table-took-all-back.md)
+- [5141: An adoption could save nothing](5141-an-adoption-saved-nothing.md)
+- [5142: A folder that the job had left passed for the present one](5142-a-folder-that-was-left.md)
+- [5143: The way out of a damaged record began at step 0](5143-an-adoption-began-at-0.md)
+- [5144: Each resume of a warm-up loop forgot its unfrozen table](5144-a-resume-forgot-an-unfrozen-table.md)
+- [5145: An exit without `close` passed for a crash in mid-step](5145-an-exit-passed-for-a-crash.md)
+- [5146: A table that was unfrozen just before a save was not recorded](5146-unfrozen-just-before-a-save.md)
+- [5147: A writer that was forgotten before the second checkpoint began again at 0](5147-a-writer-forgotten-early.md)
+- [5148: A rollback with `tables=` raised after it had replaced the rows](5148-a-rollback-raised-after-its-restore.md)
+- [5149: A sealed record could have another job's offsets dropped](5149-a-record-named-other-offsets.md)
 - [5803: Rows that were frozen after the forward pass got that gradient](5803-rows-frozen-after-the-forward-pass.md)
 - [5804: From 1,024 IDs on, a NaN weight of padding made the bag NaN](5804-padding-was-multiplied-by-its-weight.md)
 

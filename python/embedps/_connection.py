@@ -7,6 +7,7 @@ its parent. A client that nobody closes is flushed when it is collected or its p
 import math
 import weakref
 from collections.abc import Callable, MutableMapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from threading import Thread, current_thread
@@ -205,13 +206,23 @@ class Connection:
 
     def _adopt(self, native: _native.Client) -> _Own:
         own = _Own(native, Background(native))
-        _ending.close_with(self, partial(own.close_unattended, DEFAULT_TIMEOUT_S))
+        _ending.close_with(self, partial(_close_unattended, weakref.ref(self), own))
         _exit_code.cover_os_exit()
         _connections.add(weakref.ref(self, _connections.discard))
         _executors.after_each_task(_flush_all_unattended)
         _ray_tasks.after_each(_flush_all_unattended, _settle_all_unattended)
         # Threads may race to connect. No lock settles that, because a child could inherit it locked.
         return self._by_process.setdefault(_native.this_process(), own)
+
+
+def _close_unattended(reference: weakref.ref[Connection], own: _Own) -> None:
+    """As `Client.close`, it first ends the last step. The close reports a push that fails."""
+    try:
+        if (connection := reference()) is not None and not connection._closed:
+            with suppress(Error):
+                connection.batches.end_step(close_within=DEFAULT_TIMEOUT_S)
+    finally:
+        own.close_unattended(DEFAULT_TIMEOUT_S)
 
 
 def _open_here() -> list[Connection]:

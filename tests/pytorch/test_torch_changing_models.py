@@ -1,5 +1,6 @@
 """`Checkpoints` with tables that are rare, only read, unfrozen later, or added a second time."""
 
+import multiprocessing
 from contextlib import suppress
 
 import numpy as np
@@ -170,3 +171,62 @@ def test_a_checkpoint_from_before_a_tables_first_gradient_can_be_restored(cluste
                 optimizer.step()
             checkpoints.save(step + 1)
         assert checkpoints.roll_back(step=1) == 1
+
+
+@pytest.mark.parametrize("is_behind", [True, False])
+def test_an_unfrozen_table_of_another_step_is_noticed_while_it_is_frozen(life, client, name, is_behind):
+    with life() as job:
+        train_with_warm_up(job, 4)
+        job.checkpoints.save(4)
+        old = job.checkpoints.list()[-1]
+    with life() as job:
+        train_with_warm_up(job, 40)
+    if is_behind:
+        client.restore(old.path, tables=[f"{name}b"])
+    else:
+        with life(keys="a") as job:
+            job.checkpoints.roll_back(step=0)
+    with life() as job, pytest.raises(embedps.SnapshotError, match="nothing was changed"):
+        train_with_warm_up(job, 41)
+
+
+@pytest.mark.parametrize("has_writer", [True, False])
+def test_a_table_that_is_unfrozen_just_before_a_save_resumes_and_goes_back(life, name, has_writer):
+    with life(writer := name if has_writer else None) as job:
+        train_with_warm_up(job, 3)
+        job.model.rows["b"].requires_grad_(True)
+        job.checkpoints.save(3)
+        job.train(3, 5, every=4)
+    with life(writer) as job:
+        train_with_warm_up(job, 6)
+        job.assert_rows(range(3, 6), "b")
+    with life(writer) as job:
+        job.model.rows["b"].requires_grad_(False)
+        assert job.checkpoints.roll_back(step=2) == 2
+        job.assert_rows([], "b")
+
+
+def test_a_table_that_would_stay_ahead_stops_a_roll_back_before_it_begins(life, name, tmp_path):
+    with life() as job:
+        job.checkpoints.resume()
+        with torch.no_grad():
+            job.model.rows["b"](IDS)
+        job.train(0, 4, keys="a", every=3)
+        job.train(4, 5, keys="a")
+        with pytest.raises(embedps.SnapshotError, match="freeze them"):
+            Checkpoints(tmp_path, job.client, job.model, job.optimizer, tables=[f"{name}a"]).roll_back()
+        job.assert_rows(range(5), "a")
+
+
+def end_without_closing(address, name, path):
+    job = Job(embedps.connect(address, PATIENCE_S, writer=name), name, path)
+    job.train(job.checkpoints.resume(), 2)
+    job.train(2, 3, keys="a")
+
+
+def test_an_exit_without_a_close_ends_the_last_step(cluster, life, name, tmp_path):
+    context = multiprocessing.get_context("spawn")
+    (process := context.Process(target=end_without_closing, args=(cluster.address, name, tmp_path))).start()
+    process.join()
+    with life(f"{name}-new") as job:
+        assert (process.exitcode, job.checkpoints.resume()) == (0, 3)

@@ -10,6 +10,7 @@ from cluster import PATIENCE_S
 
 pytest.importorskip("torch")
 
+from embedps.torch._checkpoints.history import History
 from embedps.torch._checkpoints.offsets import _first_id
 from test_torch_lines import crash_at
 from test_torch_resumes import assert_each_once, life, read  # noqa: F401
@@ -168,6 +169,9 @@ def test_a_recovery_that_loses_nothing_and_a_split_leave_the_rows(start_cluster,
         read(job, 1, ends, keys="a")
     cluster.run("split", "--shards", str(2 * len(cluster.status()["shards"])))
     with life(address=cluster.address, path=tmp_path) as job:
+        # The receipts would hide it if the split or the earlier recovery passed for a new one.
+        record = History(tmp_path, PATIENCE_S).read()
+        assert not job.checkpoints._job().positions.is_recovered_since(record.log_indexes, record.mark)
         assert job.checkpoints.resume() == 1
         for step in range(1, 9):
             read(job, step, ends)

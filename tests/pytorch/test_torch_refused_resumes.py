@@ -1,22 +1,26 @@
 """`resume` keeps rows that an operator has put in place, or raises and names the way out."""
 
 import shutil
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
 import embedps
+from cluster import PATIENCE_S
 
 pytest.importorskip("torch")
 
-from test_torch_lost_offsets import EARLY_ENDS, ENDS, train
+from embedps.torch import load
+from embedps.torch._checkpoints.history import History
+from test_torch_lost_offsets import EARLY_ENDS, ENDS, offsets_table, train
 from test_torch_resumes import assert_each_once, life  # noqa: F401
 
 # ruff: noqa: F811
 
 
 def assert_refused(job, why):
-    with pytest.raises(embedps.SnapshotError, match=f"nothing was changed.*{why}.*adopt=True"):
+    with pytest.raises(embedps.SnapshotError, match=f"nothing was changed.*({why}).*adopt=True"):
         job.checkpoints.resume()
 
 
@@ -110,7 +114,7 @@ def test_one_table_of_an_abandoned_line_is_not_mixed_with_the_others(life, clien
         client.drop_table(f"{name}a")
         client.restore(tmp_path / "kept")
     with life(path=tmp_path / "job") as job:
-        assert_refused(job, "no longer of one step")
+        assert_refused(job, "not all of one step")
         train(job, job.checkpoints.roll_back(), 7)
         assert_each_once(job, ENDS)
 
@@ -181,3 +185,78 @@ def test_a_resume_after_a_quiet_stream_goes_on_from_its_last_step(life):
         assert job.checkpoints.resume() == 520
         train(job, 520, 523)
         assert_each_once(job, ENDS)
+
+
+@pytest.mark.parametrize("restored", [1, 39])
+def test_a_restore_of_one_table_takes_no_other_back(life, client, name, restored):
+    with life() as job:
+        train(job, job.checkpoints.resume(), restored)
+        job.checkpoints.save(restored)
+        train(job, restored, 40)
+        job.checkpoints.save(40)
+        client.restore(job.checkpoints.list()[1].path, tables=[f"{name}b"])
+    with life(f"{name}-new") as job:
+        assert_refused(job, "not all of one step|undo saved training")
+        assert job.checkpoints.resume(adopt=True) == 40
+        assert len(job.tables["a"].changes().ids) == sum(ENDS.values())
+
+
+def test_adopted_dense_layers_outlive_a_crash_before_the_first_checkpoint(life, client):
+    with life() as job:
+        job.client.resume(*job.tables.values())
+        job.train(0, 2)
+        job.train(2, 3, keys="a")
+        assert job.checkpoints.resume(adopt=True) == 2 and job.checkpoints.list() == []
+        dense = job.model.dense["a"].item()
+    with life() as job:
+        assert job.checkpoints.resume() == 2 and job.model.dense["a"].item() == dense
+        job.train(2, 4, every=4)
+        job.assert_rows(range(4))
+        assert job.checkpoints._folder.record.folders() == job.checkpoints._folder.history._list()[1]
+
+
+@pytest.mark.parametrize("writers", [("-x", "-y"), (None, None), (None, "-y")], ids=str)
+def test_a_folder_that_the_job_has_left_is_refused(life, name, tmp_path, writers):
+    old, new = ({"writer": it and name + it, "path": tmp_path / str(nth)} for nth, it in enumerate(writers))
+    with life(**old) as job:
+        job.train(job.checkpoints.resume(), 2, every=2)
+    with life(**new) as job:
+        job.checkpoints.resume(adopt=True)
+        job.train(2, 4, every=2)
+    with life(**old) as job:
+        assert_refused(job, "another folder")
+        assert job.checkpoints.resume(adopt=True) == (4 if old["writer"] else 2)
+        job.assert_rows(range(4))
+    with life(**new) as job:
+        assert_refused(job, "another folder")
+
+
+@pytest.mark.parametrize("has_writer", [True, False])
+def test_an_adoption_in_an_empty_folder_goes_on_from_the_rows_step(life, name, tmp_path, has_writer):
+    with life(name if has_writer else None, path=tmp_path / "old") as job:
+        job.train(job.checkpoints.resume(), 3, every=3)
+        last = job.checkpoints.list()[-1]
+    with life(f"{name}-new" if has_writer else None, path=tmp_path / "new") as job:
+        if not has_writer:
+            load({"model": job.model}, last.path, job.client)
+        assert job.checkpoints.resume(adopt=True) == 3
+
+
+def test_a_writer_that_is_forgotten_before_the_second_checkpoint_is_noticed(life, client, name):
+    with life() as job:
+        job.train(job.checkpoints.resume(), 40)
+    client.forget_writer(name)
+    with life() as job:
+        assert_refused(job, "lost their positions")
+
+
+def test_a_roll_back_drops_no_offsets_of_another_job_on_the_records_word(life, client, tmp_path):
+    with life(prefix="other.", path=tmp_path / "other") as other:
+        train(other, other.checkpoints.resume(), 1)
+    with life(path=tmp_path / "job") as job:
+        job.checkpoints.resume()
+        record = (history := History(tmp_path / "job", PATIENCE_S)).read()
+        history.write(replace(record, offsets=offsets_table(other), had_offsets=True))
+        with pytest.raises(embedps.SnapshotError, match="has not made it"):
+            job.checkpoints.roll_back()
+    assert offsets_table(other) in client.tables()

@@ -181,6 +181,7 @@ def load(
         restored = ranks.gather(ranks.together(choose))[0]
         ranks.together(lambda: model.refuse_misfits({it: held[it] for it in restored & held.keys()}))
         ranks.together(restore)
+    client._connection.batches.loaded_from = folder
     for connection, (*_, saved) in notes.items():
         connection.batches.note_load({table: it.position for table, it in saved.items()})
     ranks.together(lambda: model.follow(restored, timeout))

@@ -6,6 +6,7 @@ So a rank that merges keeps a mark on its tables that identifies its group. One 
 """
 
 import json
+import re
 import weakref
 import zlib
 from collections.abc import MutableMapping
@@ -89,6 +90,10 @@ def read_marks(connection: Connection, tables: list[_native.Table], timeout: Tim
         found = connection.native.furthest_positions(_mark_of(writer), [*tables, *others], timeout)
         marks |= {table.id: it for table, it in zip([*tables, *others], found, strict=True)}
     return [marks[it.id] for it in tables]
+
+
+def is_mark(writer: str) -> bool:
+    return re.search(r"\.merges-[0-9a-f]{8}$", writer) is not None
 
 
 def _mark_of(writer: str) -> str:

@@ -101,6 +101,12 @@ class Record:
     other_ids: dict[str, str] = field(default_factory=dict)
     # The tables that it has begun to push to since, each with the first batch of each writer that has.
     late: dict[str, dict[str, int]] = field(default_factory=dict)
+    # Its writers that have had a batch acknowledged, if it began at 0. No position looks like that one.
+    pushed: list[str] = field(default_factory=list)
+    # The numbers of other folders' marks on the model's tables when it began, if it has recorded them.
+    other_marks: dict[str, int] | None = None
+    # The folder with the dense layers of an adoption, until there is a checkpoint.
+    adopted: str | None = None
     # The tables that any run has begun to push to in that way, has trained, and has looked up.
     unfrozen: list[str] = field(default_factory=list)
     trained: list[str] = field(default_factory=list)
@@ -173,12 +179,16 @@ class Record:
         return [it.name for it in entries if table not in {*it.tables, *self.added_to(it)}]
 
     def folders(self) -> set[str]:
-        return {it.name for it in [*self.entries, *self.additions, self.draft] if it is not None}
+        names = {it.name for it in [*self.entries, *self.additions, self.draft] if it is not None}
+        return names.union(filter(None, [self.adopted]))
 
     def with_note(self, note: dict[str, Any]) -> "Record":
         """See `history.write_note`. A note that comes twice counts once."""
         if "log" in note:
             return replace(self, table_ids={self.offsets: note["log"]} | self.table_ids, had_offsets=True)
+        if "pushed" in note:
+            is_last = bool(self.runs) and note["run"] == self.runs[-1].number
+            return replace(self, pushed=sorted({*self.pushed, note["pushed"]})) if is_last else self
         if "late" in note:
             late = {it: self.late.get(it, {}) | note["batches"] for it in note["late"]}
             if not self.runs or note["run"] != self.runs[-1].number:
@@ -189,7 +199,9 @@ class Record:
 
     def with_head(self, new: Entry, keep: int | None) -> "Record":
         """Beyond `keep`, those that were left behind go first."""
-        record = replace(self, entries=[*self.entries, new], head=new.name, draft=None, unsaved=[])
+        record = replace(
+            self, entries=[*self.entries, new], head=new.name, draft=None, unsaved=[], adopted=None
+        )
         line = [it.name for it in record.line()]
         others = [it.name for it in reversed(record.entries) if it.name not in line]
         return record.with_only({*(line + others)[:keep]})

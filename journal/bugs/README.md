@@ -681,6 +681,9 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5147: A writer that was forgotten before the second checkpoint began again at 0](5147-a-writer-forgotten-early.md)
 - [5148: A rollback with `tables=` raised after it had replaced the rows](5148-a-rollback-raised-after-its-restore.md)
 - [5149: A sealed record could have another job's offsets dropped](5149-a-record-named-other-offsets.md)
+- [5150: A quiet rank made a restart discard training](5150-a-quiet-rank-took-the-rows-back.md)
+- [5151: A writer's first push waited in an outage](5151-a-first-push-waited-in-an-outage.md)
+- [5152: A dropped table of offsets took the rows back even after a save](5152-dropped-offsets-outlived-a-save.md)
 - [5803: Rows that were frozen after the forward pass got that gradient](5803-rows-frozen-after-the-forward-pass.md)
 - [5804: From 1,024 IDs on, a NaN weight of padding made the bag NaN](5804-padding-was-multiplied-by-its-weight.md)
 

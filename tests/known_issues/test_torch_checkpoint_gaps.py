@@ -3,6 +3,7 @@
 from contextlib import suppress
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 import embedps
@@ -73,7 +74,7 @@ def test_other_writers_keep_a_step_that_was_complete(life, name):
 @pytest.mark.open_bug("A rollback to before an unfreezing or an addition can fail halfway")
 def test_a_damaged_addition_stops_a_roll_back_before_it_begins(life, tmp_path):
     with life() as job:
-        job.tables["b"].load([[1.0]] * 40)
+        job.tables["b"].load(np.ones((40, 1)))
         train_with_warm_up(job, 5)
         for file in tmp_path.glob("added-*/rows/**/*"):
             if file.is_file() and not file.name.startswith("_manifest"):

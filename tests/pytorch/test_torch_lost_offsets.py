@@ -141,3 +141,12 @@ def test_a_roll_back_leaves_no_doubt(life, capfd):
         job.train(job.checkpoints.roll_back(step=0), 3)
     with life() as job:
         assert job.checkpoints.resume() == 3
+
+
+def test_a_job_that_has_saved_since_their_table_was_dropped_keeps_its_rows(life):
+    with life() as job:
+        train(job, job.checkpoints.resume(), 1)
+        job.client.drop_table(offsets_table(job))
+        job.train(1, 3, every=2)
+    with life() as job:
+        assert job.checkpoints.resume() == 3

@@ -10,10 +10,14 @@ from cluster import PATIENCE_S
 
 pytest.importorskip("torch")
 
+from torch import distributed
+
 from embedps.torch._checkpoints.history import History
 from embedps.torch._checkpoints.offsets import _first_id
+from jobs import Job
 from test_torch_lines import crash_at
 from test_torch_resumes import assert_each_once, life, read  # noqa: F401
+from torch_loops import on_two_ranks
 
 # ruff: noqa: F811
 
@@ -176,3 +180,18 @@ def test_a_recovery_that_loses_nothing_and_a_split_leave_the_rows(start_cluster,
         for step in range(1, 9):
             read(job, step, ends)
         assert_each_once(job, ends)
+
+
+def skip_quiet_steps(rank, address, name, path):
+    for first, end in (0, 40), (40, 41):
+        with embedps.connect(address, PATIENCE_S, writer=f"{name}-{rank}") as client:
+            job = Job(client, name, path)
+            assert job.checkpoints.resume() == first
+            for step in range(first, end):
+                if job.checkpoints.offsets(step, {rank: range(2 if rank else 99)}, most=1)[rank]:
+                    job.train(step, step + 1)
+        distributed.barrier()
+
+
+def test_a_rank_that_skips_its_empty_steps_holds_nothing_back(cluster, name, tmp_path):
+    on_two_ranks(skip_quiet_steps, tmp_path, cluster.address, name, tmp_path / "job")

@@ -10,16 +10,20 @@ import re
 import weakref
 import zlib
 from collections.abc import MutableMapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from embedps import _native
 from embedps._connection import Connection
+from embedps._errors import Error
 from embedps._timeouts import Timeout
 from embedps.torch import _marks
 from embedps.torch._ranks import Ranks
 
 # A mark is the group's number, or 0 for no group, plus this for each time that it has changed.
 _CHANGE = 1 << 32
+# So long may the making of a module wait for a shard that is down.
+_EARLY_S = 2.0
 
 
 @dataclass
@@ -90,6 +94,13 @@ def read_marks(connection: Connection, tables: list[_native.Table], timeout: Tim
         found = connection.native.furthest_positions(_mark_of(writer), [*tables, *others], timeout)
         marks |= {table.id: it for table, it in zip([*tables, *others], found, strict=True)}
     return [marks[it.id] for it in tables]
+
+
+def read_early(connection: Connection, tables: list[_native.Table]) -> None:
+    """For a new module, so that its first push need not wait in an outage. If this fails, that push asks."""
+    if connection.batches.writer is not None:
+        with suppress(Error):
+            read_marks(connection, tables, _EARLY_S)
 
 
 def is_mark(writer: str) -> bool:

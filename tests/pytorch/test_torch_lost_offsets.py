@@ -2,6 +2,8 @@
 
 import pytest
 
+import embedps
+
 pytest.importorskip("torch")
 
 from test_torch_resumes import assert_each_once, life, read  # noqa: F401
@@ -101,6 +103,9 @@ def test_after_the_restore_of_one_table_from_another_line(life, client, tmp_path
         train(job, job.checkpoints.roll_back(), 4)
     client.restore(tmp_path / "backup")
     with life() as job:
+        with pytest.raises(embedps.SnapshotError, match="not all of one step"):
+            job.checkpoints.resume()
+        assert job.checkpoints.roll_back() == 1
         assert_resumes_at(job, 1)
 
 

@@ -70,6 +70,18 @@ fn a_shard_that_saves_for_others_is_waited_for_if_it_is_busy_and_not_if_it_decli
 }
 
 #[test]
+fn barriers_behind_the_offers_of_attempts_that_fail_are_no_progress() {
+    let waited = in_line(1).seconds_waited(DEFAULT, |story, _| {
+        let is_push = |(_, it): &mut Sent| matches!(it.op, Op::Push { .. } | Op::Offer { .. });
+        let pushes = Vec::from_iter(story.sent.extract_if(.., is_push));
+        story.save_for_others(1, 1);
+        pushes.iter().for_each(|push| story.reply(push, Err(Decline::DiskTrouble)));
+        story.wait_ms(1000);
+    });
+    assert_eq!(waited, 10, "of two seconds each");
+}
+
+#[test]
 fn a_wait_costs_no_question_for_a_quarter_of_its_timeout_and_then_one_in_each() {
     let mut story = in_line(3000);
     story.seconds_waited(DEFAULT, |it, nth| {

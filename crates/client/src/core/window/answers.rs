@@ -143,7 +143,8 @@ impl Window {
             if self.failures > 0 {
                 self.limit_credit(cx.limits.first_credit_bytes);
             }
-            (self.failures, self.progress.is_put_off) = (self.failures + 1, false);
+            self.failures += 1;
+            self.progress.note_failure();
             self.new_attempt();
         }
         Ended::new()
@@ -152,10 +153,11 @@ impl Window {
     /// The leader could not keep its grant, so the next attempt begins with an offer. If it has no room even for offers,
     /// thousands of clients are trying, so each pauses for about as long as the leader has been busy.
     fn declined_as_busy(&mut self, cx: &mut Context) -> Ended {
+        let put_off = self.progress.put_off();
         let ended = self.declined(cx, self.attempt);
         let since = self.parts[0].admitted.max(*self.busy_since.get_or_insert(cx.now));
         let pause = (cx.now - since).min(cx.longest_pause()).max(cx.crowd.period(&cx.limits));
-        (self.credit_bytes, self.progress.is_put_off) = (Some(0), true);
+        (self.credit_bytes, self.progress) = (Some(0), put_off);
         self.backoff.prolong_to(cx.jittered(pause));
         ended
     }

@@ -68,6 +68,7 @@ impl Window {
                 || (is_held_up && (is_due || cx.may_retry(Retry::Resend)))
             {
                 self.failures += u32::from(flight.is_repeat);
+                self.progress.note_failure();
                 self.new_attempt();
             } else if flight.overdue.is_lost() {
                 self.failures += 1;

@@ -15,15 +15,15 @@ use super::Window;
 use crate::core::context::{Attempt, Context, Topic};
 
 /// What the client has learnt since the oldest part became the oldest.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Progress {
     seen_at: Time,
     asked_at: Option<Time>,
-    /// Of the last barrier.
+    /// Of the last barrier since an attempt lost its way or was declined, unless as busy.
     index: Option<u64>,
     transit: Transit,
     /// The last attempt has failed only because the leader was busy.
-    pub(super) is_put_off: bool,
+    is_put_off: bool,
 }
 
 /// Whether the leader has read what was sent for the oldest part.
@@ -46,6 +46,16 @@ impl Progress {
     /// The part itself goes out only now.
     pub(super) fn note_grant(&mut self) {
         (self.transit, self.is_put_off) = (Transit::Unknown, false);
+    }
+
+    /// The leader has not kept the part, so what it saves from here on was not saved ahead of it.
+    pub(super) fn note_failure(&mut self) {
+        (self.index, self.is_put_off) = (None, false);
+    }
+
+    /// What still holds after the leader has said that it is busy.
+    pub(super) fn put_off(self) -> Self {
+        Self { is_put_off: true, ..self }
     }
 }
 
@@ -96,9 +106,11 @@ impl Window {
         }
         progress.transit = Transit::Read;
         let Ok(Answer::Saved { claim, .. }) = result else { return };
+        if attempt != self.attempt && !progress.is_put_off {
+            return;
+        }
         let index = claim.claim.position.index;
-        if progress.index.is_some_and(|last| last < index) && (attempt == self.attempt || progress.is_put_off)
-        {
+        if progress.index.is_some_and(|last| last < index) {
             progress.seen_at = now;
         }
         progress.index = progress.index.max(Some(index));

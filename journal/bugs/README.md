@@ -95,6 +95,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5704: A shard with 4,096 parked tables dropped the next one with its rows (K5)](5704-the-bound-of-parked-tables-dropped-rows.md)
 - [5611: `recover` went by whichever address answered first, and restarted a serving shard from a stale node](5611-recover-went-by-the-first-answer.md)
 - [5614: `recover` said that the catalog had halted again, when it had just begun](5614-recover-missed-its-own-catalog.md)
+- [5617: A node that copied a shard gave up a restore needlessly](5617-a-copys-rows-ended-a-restore.md)
+- [5618: A default wait went on for a push that never arrived](5618-a-wait-outlasted-a-link-that-resets.md)
 
 ## Old disks and former members
 

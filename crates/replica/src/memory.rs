@@ -18,10 +18,10 @@
 //! has staged makes no node full. It makes it **crowded**: the restore's rows are refused, the catalog drops its tables, and
 //! a want that only they are in the way of waits for that.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use embedps_protocol::Time;
 use embedps_protocol::peer::{MemoryPromise, Want};
+use embedps_protocol::{ShardId, Time};
 use embedps_table::Spools;
 
 use crate::Limits;
@@ -51,8 +51,8 @@ pub(crate) struct Memory {
     pub(crate) unfit_restore: Option<u64>,
     /// The key of the restore that has crowded this node and is still here, and for how many ticks.
     given_up: Option<(u64, u32)>,
-    /// The least that the other tables' rows have taken since some were staged.
-    least_unstaged_bytes: Option<u64>,
+    /// The least that the other tables' rows have taken in each whole replica since some were staged.
+    least_unstaged_bytes: BTreeMap<ShardId, u64>,
     /// When the node last had room, or was asked to make some by dropping a table.
     pub(crate) relieved_at: Time,
 }
@@ -66,12 +66,15 @@ impl Memory {
         self.given_up.is_some()
     }
 
-    /// At each tick, with what all rows take. Tells by how much the other tables have grown beside the staged ones.
-    pub(crate) fn growth_beside_restores(&mut self, row_bytes: u64, staged_bytes: u64) -> u64 {
-        let bytes = row_bytes.saturating_sub(staged_bytes);
-        let least_bytes = self.least_unstaged_bytes.map_or(bytes, |least| least.min(bytes));
-        self.least_unstaged_bytes = (staged_bytes > 0).then_some(least_bytes);
-        bytes - least_bytes
+    /// At each tick, with what the other tables take in each whole replica while rows are staged. Tells by how much they have grown.
+    pub(crate) fn growth_beside_restores(&mut self, unstaged: impl Iterator<Item = (ShardId, u64)>) -> u64 {
+        let (before, mut growth_bytes) = (std::mem::take(&mut self.least_unstaged_bytes), 0);
+        for (shard, bytes) in unstaged {
+            let least_bytes = before.get(&shard).map_or(bytes, |least| bytes.min(*least));
+            self.least_unstaged_bytes.insert(shard, least_bytes);
+            growth_bytes += bytes - least_bytes;
+        }
+        growth_bytes
     }
 
     /// All requests for memory share one deadline. If each had its own, the pushes queued behind them would starve.

@@ -104,8 +104,13 @@ impl Node {
 
     /// See [`crate::memory`].
     fn give_room(&mut self, memory_bytes: u64, staged_bytes: u64) {
-        let growth_bytes = self.cx.memory.growth_beside_restores(self.row_bytes(), staged_bytes);
         let (cx, replicas) = (&mut self.cx, &mut self.replicas);
+        // The rows that arrive for a copy, or from the disk, are not training's.
+        let whole = replicas.iter().filter(|(_, it)| staged_bytes > 0 && it.is_whole());
+        let growth_bytes =
+            cx.memory.growth_beside_restores(whole.map(|(shard, it)| {
+                (*shard, it.row_bytes().saturating_sub(it.machine().rows().staged_bytes()))
+            }));
         cx.memory
             .tick(memory_bytes, replicas.values().map(|it| it.machine().rows().unmeasured_bytes()).sum());
         cx.memory.reserved_bytes = replicas.values().map(|it| it.machine().rows().reserved_bytes()).sum();

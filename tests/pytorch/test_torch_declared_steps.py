@@ -70,6 +70,14 @@ def test_a_momentum_in_the_code_is_refused_until_the_group_has_it(counter: Embed
     assert row(counter) == -5
 
 
+@pytest.mark.open_bug("`attach(plain=True)` refuses an optimizer whose momentum is a constant in its code")
+def test_a_momentum_in_the_code_is_not_for_the_rows(counter: Embedding) -> None:
+    optimizer = attach(Custom(counter.parameters(), lambda p, state, _: lion(p, state, {})), plain=True)
+    with suppress(RuntimeError):
+        train(optimizer, counter, 1)
+    assert row(counter) == -5
+
+
 def heavy_ball(parameter: Any, state: Any, group: Any) -> None:
     momentum = group.setdefault("momentum", 0.9)
     state["sum"] = state.get("sum", parameter.grad.clone()).mul_(momentum).add_(parameter.grad)

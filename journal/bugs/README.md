@@ -763,6 +763,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5313: Dense layers of over 5 GiB could not be saved in S3](5313-dense-layers-over-5-gib.md)
 - [5314: A restore under new names got training's pushes refused](5314-a-restore-under-new-names-kept-its-memory.md)
 - [5315: A restore in parts was refused for a team at its quota](5315-the-ledger-counted-against-a-quota.md)
+- [5619: `restore --table` took a new cluster's empty table](5619-a-successors-empty-table-was-restored.md)
 
 ## Following
 

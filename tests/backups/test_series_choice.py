@@ -46,6 +46,25 @@ def test_the_backup_of_a_new_cluster_does_not_pass_for_that_of_the_lost_one(
         assert counts(table) == {2}
 
 
+def test_nor_does_it_if_the_lost_clusters_last_snapshot_lacks_the_table(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    lost, new = (start_cluster(1, shards=1, replicas=1) for _ in range(2))
+    with lost.connect() as client:
+        counters(client)
+        wanted = take(lost, tmp_path, "--keep=2")
+        client.drop_table("t-0")
+        take(lost, tmp_path, "--keep=2")
+    with new.connect() as client:
+        for name in "t-0", "new":
+            client.table(name, 4)
+        take(new, tmp_path, "--keep=2")
+        with pytest.raises(embedps.SnapshotError, match="clusters") as raised:
+            client.restore(tmp_path, tables=["t-0"])
+        assert wanted in str(raised.value)
+        client.restore(tmp_path, tables=["new"])
+
+
 def test_a_folder_is_a_snapshot_or_a_series(
     cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
 ) -> None:

@@ -154,7 +154,9 @@ impl<'a> Choice<'a> {
                 other => other.with_context(|| format!("{name} in {location} cannot be used"))?,
             };
             let Some(snapshot) = snapshot else { continue };
-            seen.extend(series);
+            if !chosen.as_ref().is_some_and(|(_, chosen)| self.may_hide_a_rival(&snapshot, chosen)) {
+                seen.extend(series);
+            }
             if chosen.is_none() && self.tables.is_none_or(|tables| tables.is_subset(&snapshot.table_names()))
             {
                 chosen = Some((name, snapshot));
@@ -176,6 +178,14 @@ impl<'a> Choice<'a> {
             self.check_rival(name, &snapshot, head).await?;
         }
         Ok((name, snapshot))
+    }
+
+    /// Whether it is another cluster's and lacks the wanted tables, which an older one of its series may have.
+    fn may_hide_a_rival(&self, snapshot: &Finished, chosen: &Finished) -> bool {
+        let cluster = self.job.client.map().cluster;
+        chosen.is_of(cluster)
+            && !snapshot.is_of(cluster)
+            && self.tables.is_some_and(|tables| tables.is_disjoint(&snapshot.table_names()))
     }
 
     fn is_in_time(&self, name: &str) -> bool {

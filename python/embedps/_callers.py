@@ -22,9 +22,9 @@ def current() -> list[_native.Caller]:
     return [_callers.setdefault(thread, _native.Caller()) for thread in threads()]
 
 
-def has_others() -> bool:
-    """Whether another thread that still runs has used a client."""
-    return any(it is not threading.current_thread() and it.is_alive() for it in list(_callers))
+def living() -> set[Thread]:
+    """The threads that have used a client, and still run."""
+    return {thread for thread in list(_callers) if thread.is_alive()}
 
 
 @contextmanager

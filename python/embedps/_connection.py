@@ -210,7 +210,7 @@ class Connection:
         _exit_code.cover_os_exit()
         _connections.add(weakref.ref(self, _connections.discard))
         _executors.after_each_task(_flush_all_unattended)
-        _ray_tasks.after_each(_flush_all_unattended, _settle_all_unattended)
+        _ray_tasks.after_each(_flush_all_unattended, _settle_call)
         # Threads may race to connect. No lock settles that, because a child could inherit it locked.
         return self._by_process.setdefault(_native.this_process(), own)
 
@@ -250,19 +250,26 @@ def _outage_of_pushes(connection: Connection) -> ShardUnavailable | None:
     return None
 
 
-def _settle_all_unattended() -> None:
-    """For a process that goes on. It keeps its unanswered pushes, and other threads keep their failures."""
+def _settle_call(may_go_on: bool) -> list[str]:
+    """Returns why an actor's call must fail. Its process keeps the unanswered pushes.
+
+    Args:
+        may_go_on: A thread may be training beside the calls. Outages and its failures are left to it.
+    """
+    failures: list[str] = []
     for connection in _open_here():
         try:
             if (error := _outage_of_pushes(connection)) is not None:
-                _exit_code.warn(f"pushes are still unsaved, and are lost if this process ends: {error}")
-            elif _callers.has_others():
+                message = f"pushes are still unsaved, and are lost if this process ends: {error}"
+                (_exit_code.warn if may_go_on else failures.append)(message)
+            elif may_go_on:
                 connection.raise_late()
             else:
                 connection.native.dismiss_seen()
                 connection.flush(DEFAULT_TIMEOUT_S)
         except Exception as failure:
-            _exit_code.fail(_exit_code.lost(failure))
+            failures.append(_exit_code.lost(failure))
+    return failures
 
 
 def settle_all() -> None:

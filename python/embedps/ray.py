@@ -75,6 +75,9 @@ class _Server:
         self._process: subprocess.Popen[bytes] | None = None
         self._claim: socket.socket | None = None
 
+    def folders_in(self, data: str) -> dict[str, int]:
+        return _folders_in(data)
+
     def claim(self, address: str) -> str | None:
         """Returns why the address is not this job's, if it is not."""
         try:
@@ -129,6 +132,13 @@ class _Machine(NamedTuple):
     def pinned(self) -> NodeAffinitySchedulingStrategy:
         return NodeAffinitySchedulingStrategy(self.node_id, soft=False)
 
+    def new_server(self) -> Any:
+        return (
+            ray.remote(_Server)
+            .options(num_cpus=0, max_restarts=-1, scheduling_strategy=self.pinned())
+            .remote()
+        )
+
 
 def _folders_in(data: str) -> dict[str, int]:
     """The nodes' folders that are not empty, with their inodes. Runs on the machine that is asked about."""
@@ -179,8 +189,8 @@ class Cluster:
         self._cluster_id: str | None = None
         self._reservations: dict[str, Any] = {}
         self._ends_s: dict[str, deque[float]] = {}
-        # By Ray's node ID: the call that lists the machine's folders, or None once it has been answered.
-        self._listings: dict[str, Any] = {}
+        # By Ray's node ID: an actor and its call that lists the machine's folders, or None once answered.
+        self._listings: dict[str, tuple[Any, Any] | None] = {}
         self._stopping = threading.Event()
         atexit.register(self._stop_at_exit)
         self._watcher = threading.Thread(target=self._watch, name="embedps-ray", daemon=True)
@@ -200,6 +210,7 @@ class Cluster:
         self._stopping.set()
         if self._watcher.is_alive():
             self._watcher.join()
+        self._listings = {}
         actors, self._servers = [actor for _, actor in self._servers.values()], {}
         ray.wait([actor.stop.remote() for actor in actors], num_returns=len(actors), timeout=_STOP_TIMEOUT_S)
         for actor in actors:
@@ -261,36 +272,40 @@ class Cluster:
         }
         return holders, sorted(strays.values())
 
-    def _returned(self, machines: dict[str, _Machine]) -> dict[str, _Machine]:
-        """Those that have come into Ray with their folder. One that is slow to say so holds up no other."""
-        self._listings = {
-            it.node_id: self._listings[it.node_id] if it.node_id in self._listings else self._list_folders(it)
-            for it in machines.values()
-        }
+    def _returned(self, machines: dict[str, _Machine]) -> dict[str, tuple[_Machine, Any]]:
+        """Those that have come into Ray with their folder. One that is slow to say so holds up no other.
+
+        The actor that says so also runs the node, since a busy machine is slow to start a worker of Ray's.
+        """
+        self._listings = {it.node_id: self._listing_of(it) for it in machines.values()}
         returned = {}
         for address, machine in machines.items():
             # A machine may be back before Ray has noticed its loss. Its answer is kept until then.
-            call = None if address in self._servers else self._listings[machine.node_id]
-            if call and ray.wait([call], timeout=0)[0]:
+            if address in self._servers or (listing := self._listings[machine.node_id]) is None:
+                continue
+            actor, call = listing
+            if ray.wait([call], timeout=0)[0]:
                 try:
                     if self._folder(address) in ray.get(call):
-                        returned[address] = machine
+                        returned[address] = machine, actor
                     self._listings[machine.node_id] = None
                 except RayError as error:
                     _log.warning("cannot find out whether %s holds data of embedps: %s", address, error)
                     del self._listings[machine.node_id]
         return returned
 
+    def _listing_of(self, machine: _Machine) -> tuple[Any, Any] | None:
+        if machine.node_id in self._listings:
+            return self._listings[machine.node_id]
+        actor = machine.new_server()
+        return actor, actor.folders_in.remote(self._data)
+
     def _place(self, machines: dict[str, _Machine]) -> None:
-        server = ray.remote(_Server)
-        self._unproven |= machines.keys()
-        self._servers = self._servers | {
-            address: (
-                it,
-                server.options(num_cpus=0, max_restarts=-1, scheduling_strategy=it.pinned()).remote(),
-            )
-            for address, it in machines.items()
-        }
+        self._add({address: (it, it.new_server()) for address, it in machines.items()})
+
+    def _add(self, servers: dict[str, tuple[_Machine, Any]]) -> None:
+        self._unproven |= servers.keys()
+        self._servers = self._servers | servers
 
     def _reserve(self, address: str, machine: _Machine) -> Any:
         """The actor gets its CPUs as soon as they are free."""
@@ -317,7 +332,7 @@ class Cluster:
             self._claimed.discard(address)
         self._release(self._reservations.keys() - kept.keys())
         self._servers, machines = kept, self._machines()
-        self._place(self._returned(machines))
+        self._add(self._returned(machines))
         # Or a fault that all machines share would in the end reserve CPUs on every one.
         running = self._servers.keys() - self._ended(_FAILING_ENDS)
         self._release(self._reservations.keys() - running)
@@ -325,10 +340,13 @@ class Cluster:
             self._reserve(address, self._servers[address][0])
         if len(running) < self._size:
             free = available_resources_per_node()
+            # One that has yet to list its folders may have data, and must not wait for CPUs as a spare does.
             spares = [
                 (address, machine)
                 for address, machine in machines.items()
-                if address not in self._servers and free.get(machine.node_id, {}).get("CPU", 0) >= self._cpus
+                if address not in self._servers
+                and self._listings.get(machine.node_id) is None
+                and free.get(machine.node_id, {}).get("CPU", 0) >= self._cpus
             ]
             self._take(dict(spares[: self._size - len(running)]))
 
@@ -382,18 +400,16 @@ class Cluster:
                 self._count_end(address)
                 _log.warning("the embedps node %s ended with %d, and is started again", address, code)
 
-    def _listening(self) -> set[str]:
+    def _listening(self, among: Iterable[str]) -> set[str]:
         """The addresses at which this job's own nodes answer."""
-        calls = {
-            actor.is_listening.remote(self._port): address for address, (_, actor) in self._servers.items()
-        }
+        calls = {self._servers[it][1].is_listening.remote(self._port): it for it in among}
         return {address for address, listens in _answers(calls, _CALL_TIMEOUT_S).items() if listens}
 
     def _vet(self) -> None:
         """Lists each later node that is of this cluster or of none yet, and stops those of another."""
-        if self._cluster_id is None or self._unproven.isdisjoint(self._servers):
+        if self._cluster_id is None or not (unproven := self._unproven & self._claimed):
             return
-        for address in self._listening() & self._unproven:
+        for address in self._listening(unproven):
             status, said = _status(address)
             if status["cluster"] == self._cluster_id if status else _NO_CLUSTER in said:
                 self._unproven.discard(address)
@@ -417,7 +433,7 @@ class Cluster:
 
     def _await_new_nodes(self) -> None:
         deadline = time.monotonic() + _START_TIMEOUT_S
-        while silent := self._ended(1) or self._servers.keys() - self._listening():
+        while silent := self._ended(1) or self._servers.keys() - self._listening(self._servers):
             if self._ended(1) or time.monotonic() > deadline:
                 raise Error(_did_not_start(silent))
             self._stopping.wait(_WATCH_PERIOD_S)
@@ -490,7 +506,7 @@ class Cluster:
         strangers = set(holders) - {node["address"] for node in status["nodes"]}
         # A node ends at once if most of the others are of another cluster.
         others = strangers & self._ended(_FAILING_ENDS)
-        for address in strangers & self._listening() if strangers else ():
+        for address in strangers & self._listening(self._servers) if strangers else ():
             theirs, said = _status(address)
             if theirs["cluster"] == status["cluster"] if theirs else _NO_CLUSTER in said:
                 strangers.remove(address)
@@ -513,7 +529,7 @@ class Cluster:
             failing = self._ended(_FAILING_ENDS) - unused
             if unused | failing == holders.keys():
                 raise Error(_did_not_start(failing))
-            for address in self._listening() - unused:
+            for address in self._listening(self._servers) - unused:
                 status, said = _status(address)
                 if _NO_CLUSTER in said:
                     unused.add(address)

@@ -17,3 +17,5 @@ The new leader heard of no push, so in a table with `expire_after` every row exp
 **Cost.** The second and third removals of a move each wait until the catalog has recorded the promotion before. While the catalog is down, the shard keeps up to two voters more.
 
 **Test.** The story `a_shard_does_not_move_out_of_its_workers_sight_while_the_catalog_is_down`.
+
+**The first fix was too narrow.** It let a silent voter go. The tester of the fixes to `recover` paused each old node for 2 s in turn, and the shard was again out of sight. A voter now stays unless it is lost, which `test_a_shard_stays_in_sight_though_its_old_nodes_pause_in_turn` checks.

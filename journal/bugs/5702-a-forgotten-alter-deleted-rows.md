@@ -1,4 +1,4 @@
-# 5702: After `recover`, a lifetime that a lost `alter` had replaced deleted live rows (K2)
+# 5702: After `recover`, a lifetime that a lost `alter` had replaced deleted live rows (K2, open)
 
 **Found by** the review of the limits, which had listed it as having no fix.
 
@@ -6,6 +6,14 @@
 
 **Cause.** Only a shard that remembered a laxer lifetime held the map's for unconfirmed.
 
-**Fix.** From level 4 on, the map that `recover` orders lists the suspended lifetimes, and every shard treats those as unconfirmed. See [5701](../decisions/5701-the-limits-of-recover-again.md) for when. The `alter` itself stays lost.
+**The fix that we took back.** Commit 57426740 had the map list the suspended lifetimes, and every shard treated those as unconfirmed. The tester of the fixes to `recover` found that it lost more than it saved:
 
-**Tests.** `test_an_alter_that_no_disk_remembers_costs_no_rows`, and the rule `suspends` in `crates/model/src/parking.rs`.
+- An unconfirmed table has no lifetime, so it forgets which rows are cold. After any `recover` of a small cluster, the confirmation evicted 615 of 1,000 rows that were pushed in every step. Release 0.5.0 kept them all, and this loss needed no lost `alter`.
+- `recover --from` loaded the snapshot under the suspended bound, and kept 1,972 of 20,000 rows.
+- A restore, a clone and an `alter` of `admit_after` each applied the bound.
+
+The model had passed, because it knows only whether a table is bounded. The first and the last fault also hold, by reading, for a lifetime that is unconfirmed after the catalog has gone two ways.
+
+**What a fix needs.** A table must be able to keep its rows' ranks while it deletes nothing, and a table that is loaded or cloned must inherit the doubt.
+
+**Test.** `test_an_alter_that_no_disk_remembers_costs_no_rows` is expected to fail.

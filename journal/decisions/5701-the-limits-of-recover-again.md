@@ -2,7 +2,9 @@
 
 Issue 81 asked for a real attempt at each of these. The verdicts below are arguments, unless they name a test.
 
-## A forgotten `alter` (K2): fixed
+## A forgotten `alter` (K2): taken back
+
+The chosen option cost other rows, as [5702](../bugs/5702-a-forgotten-alter-deleted-rows.md) tells.
 
 | Suspend the lifetimes | Verdict |
 |---|---|

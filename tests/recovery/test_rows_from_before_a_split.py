@@ -1,5 +1,6 @@
 """A replica from before a split may be the new shard's last copy, and `recover` starts from it."""
 
+import re
 from pathlib import Path
 
 import numpy as np
@@ -97,3 +98,28 @@ def test_the_files_go_once_the_child_answers_again(start_cluster: StartCluster) 
     assert f"shard 1: start anew from the replica on {survivor.address}" in recover(cluster)
     assert values(cluster) == {6}
     eventually(lambda: not any((away.data / "aside").iterdir()), "the files to go")
+
+
+@pytest.mark.open_bug(
+    "`recover` does not list a shard's files from before a split once the shard has gone on without them"
+)
+@pytest.mark.parametrize("is_late", [False, True], ids=["control", "back after the recover"])
+def test_recover_names_the_files_that_have_a_childs_rows(start_cluster: StartCluster, is_late: bool) -> None:
+    cluster = start_cluster(9, shards=1, init_arguments=["--grace", "10m"])
+    add(cluster, 2)
+    cluster.run("snapshot", path := str(cluster.folder / "snapshot"))
+    add(cluster, 3)
+    away, old_disk = split_without(cluster, 2)
+    replace_disks(set(cluster.replicas(1)), {} if is_late else old_disk)
+    if is_late:
+        cluster.run("recover", "--yes", "--from", path)
+        reboot_onto(old_disk)
+    eventually(lambda: keepers(cluster) == {away.address}, "the alarm")
+
+    # As docs/reference/recover.md says: `--force SHARD`, and then name the files with `--keep`.
+    plan = cluster.run("recover", "--force", "1", check=False).stdout
+    assert "before the split" in plan.lower(), plan
+    names = re.findall(rf"{away.address}/aside-\d+", plan)
+    cluster.run("recover", "--yes", *(["--force", "1", f"--keep=1={names[0]}"] if is_late else []))
+    with cluster.connect() as client:
+        assert set(np.unique(client.table("counts").pull(IDS))) == {5}

@@ -138,7 +138,7 @@ pub(crate) fn problems(parked: &[ParkedTable], unconfirmed: &[String]) -> Vec<St
         }),
         (!unconfirmed.is_empty()).then(|| {
             format!(
-                "some shards expire and evict nothing in {}, since `recover` may have undone an `alter` of the lifetime. \
+                "some shards expire and evict nothing in {}, since `recover` has kept a stricter lifetime than they had. \
                  Run `embedps tables confirm`, or `alter`",
                 quoted(unconfirmed.iter().collect())
             )

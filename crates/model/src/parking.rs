@@ -25,8 +25,6 @@ struct Rules {
     trusts_tombstones: bool,
     /// Whether it refuses a table with an ID that it has dropped.
     remembers_drops: bool,
-    /// Whether `recover` suspends all bounds if the shard has gone back with the catalog.
-    suspends: bool,
 }
 
 const RULES: Rules = Rules {
@@ -36,7 +34,6 @@ const RULES: Rules = Rules {
     spares: true,
     trusts_tombstones: false,
     remembers_drops: true,
-    suspends: true,
 };
 
 #[derive(Clone, Copy, Hash, PartialEq)]
@@ -56,7 +53,6 @@ struct Map {
     confirmed: [bool; IDS],
     discarded: [bool; IDS],
     with_gaps: [bool; IDS],
-    suspended: [bool; IDS],
     /// No rule reads it: a bit for the birth of each table that this line has dropped.
     dropped_births: u16,
 }
@@ -97,18 +93,14 @@ impl State {
     fn change(&self, edit: impl FnOnce(&mut Map)) -> Self {
         let mut next = Self { changes: self.changes + 1, ..*self };
         next.catalog.line |= 1 << self.changes;
-        next.rule(edit)
+        edit(&mut next.catalog);
+        next
     }
 
     /// The operator's rulings are not bounded, so they take no place in the line.
     fn rule(&self, edit: impl FnOnce(&mut Map)) -> Self {
         let mut next = *self;
         edit(&mut next.catalog);
-        for id in 0..IDS {
-            if next.catalog.suspended[id] && next.catalog.confirmed[id] {
-                (next.catalog.suspended[id], next.shard.owes_confirmation[id]) = (false, false);
-            }
-        }
         next
     }
 }
@@ -128,8 +120,7 @@ impl Rules {
             }
             Some(listed) => {
                 let is_doubtful = self.spares && (doubt.is_some() || !descends) && !map.confirmed[id];
-                let is_suspended = map.suspended[id];
-                let spares = listed.is_bounded && (is_suspended || (is_doubtful && !own.is_bounded));
+                let spares = is_doubtful && listed.is_bounded && !own.is_bounded;
                 let is_bounded = listed.is_bounded && !spares;
                 Some((Table { is_bounded, ..own }, spares.then_some(Doubt::Unconfirmed)))
             }
@@ -177,21 +168,6 @@ impl Rules {
             }
         }
         next
-    }
-}
-
-impl Rules {
-    /// No disk remembers the changes after that map.
-    fn forget_since(&self, state: &State, saved: Map) -> State {
-        let start = State { changes: state.changes, has_gone_back: true, ..State::default() };
-        let mut old = self.follow(&start, &saved);
-        for (id, (then, lost)) in saved.tables.iter().zip(state.catalog.tables).enumerate() {
-            old.shard.owes_confirmation[id] =
-                then.is_some_and(|it| it.is_bounded) && lost.is_some_and(|it| !it.is_bounded);
-        }
-        let suspended = saved.tables.map(|it| self.suspends && it.is_some_and(|it| it.is_bounded));
-        let catalog = Map { line: saved.line | 1 << (MAX_CHANGES + 1), recovers: 1, suspended, ..saved };
-        State { catalog, ..old }
     }
 }
 
@@ -274,7 +250,6 @@ impl Model for Rules {
                     ..*state
                 };
                 steps.push(("the catalog goes back", next));
-                steps.push(("the shard goes back too, and recover runs", self.forget_since(state, saved)));
             }
             None if state.rival.is_none() && catalog.recovers < MAX_RECOVERS => {
                 steps.push(("the catalog loses its majority", State { rival: Some(*catalog), ..*state }));
@@ -315,7 +290,6 @@ fn each_rule_is_needed() {
         (Rules { trusts_tombstones: true, ..RULES }, ERASED),
         (Rules { compares_definitions: false, ..RULES }, MIXED),
         (Rules { spares: false, ..RULES }, EVICTED),
-        (Rules { suspends: false, ..RULES }, EVICTED),
         (Rules { remembers_drops: false, ..RULES }, EMPTIED),
     ] {
         assert_eq!(explore(&rules).err().map(|it| it.what), Some(failure));

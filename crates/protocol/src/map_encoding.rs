@@ -5,7 +5,7 @@
 //! the level before reads every map that does not use it.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use embedps_table::{Table, TableId, TableSet};
@@ -53,7 +53,6 @@ enum Addition {
     Rulings(Rulings),
     NextWriterIds(Arc<NextWriterIds>),
     LoadingTeams(BTreeMap<TableId, Team>),
-    SuspendedLifetimes(BTreeSet<TableId>),
 }
 
 impl Serialize for ClusterMap {
@@ -93,7 +92,6 @@ impl Serialize for ClusterMap {
             (*rulings != Rulings::default()).then(|| Addition::Rulings(rulings.clone())),
             (!next_writer_ids.is_empty()).then(|| Addition::NextWriterIds(next_writer_ids.clone())),
             (!loading_teams.is_empty()).then(|| Addition::LoadingTeams(loading_teams.clone())),
-            (!rulings.suspended.is_empty()).then(|| Addition::SuspendedLifetimes(rulings.suspended.clone())),
         ];
         let additions = Vec::from_iter(additions.into_iter().flatten());
         let encoded = Encoded {
@@ -141,7 +139,6 @@ impl<'de> Deserialize<'de> for ClusterMap {
                 Addition::LastDecision(position) => map.last_decision = Some(position),
                 Addition::Rulings(rulings) => map.rulings = rulings,
                 Addition::NextWriterIds(ids) => map.next_writer_ids = ids,
-                Addition::SuspendedLifetimes(tables) => map.rulings.suspended = tables,
                 Addition::LoadingTeams(teams) => map.loading_teams = teams,
                 Addition::Ranges(ranges) => map.ranges = ranges,
             }

@@ -3,8 +3,7 @@
 //! `embedps recover` keeps one line of maps, and merges nothing into it. A shard may have followed another line, and may return long
 //! after that command. So each shard decides for itself: it drops a table only for a map that descends from the one that it has
 //! the table from. Any other table that the map lacks is [parked](Doubt::Parked), and a stricter lifetime stays
-//! [unconfirmed](Doubt::Unconfirmed). So does one that the map has [suspended](Rulings::suspended). Only a [`Ruling`] of the operator
-//! ends such a doubt.
+//! [unconfirmed](Doubt::Unconfirmed). Only a [`Ruling`] of the operator ends such a doubt.
 //!
 //! A tombstone proves nothing here. The other line may have trained the table further, or have given its ID to another.
 
@@ -38,10 +37,6 @@ pub struct Rulings {
     pub discarded: VecDeque<TableId>,
     /// The tables for whose lost rows the operator has accepted initial values, in or since the catalog's last `recover`.
     pub with_gaps: BTreeSet<TableId>,
-    /// The tables whose lifetimes no shard applies, since a `recover` may have undone an `alter` of which no disk knows. They are
-    /// encoded apart from the rest, since level 4.
-    #[serde(skip)]
-    pub suspended: BTreeSet<TableId>,
 }
 
 impl ClusterMap {
@@ -53,11 +48,6 @@ impl ClusterMap {
             let Some(doubt) = self.doubt_about(table, listed, descends) else { continue };
             let kept = if doubt == Doubt::Unconfirmed { listed.unwrap_or(table) } else { table };
             tables.to_mut().put(kept.in_doubt(doubt));
-        }
-        for listed in self.rulings.suspended.iter().filter_map(|id| self.tables.in_place(*id)) {
-            if !tables.is_parked(listed.id) {
-                tables.to_mut().put(listed.in_doubt(Doubt::Unconfirmed));
-            }
         }
         tables
     }
@@ -152,7 +142,6 @@ impl ClusterMap {
     }
 
     fn confirm(&mut self, table: TableId) {
-        self.rulings.suspended.retain(|id| *id != table && self.tables.get(*id).is_some());
         self.rulings.confirmed.insert(table);
         self.rulings.confirmed.retain(|id| self.tables.get(*id).is_some());
     }
@@ -231,18 +220,6 @@ mod tests {
         }
         for own in [Some(6), None] {
             let spared = cross_over(&bounded, table("t", own));
-            assert_eq!(spared.served(ID).map(|it| it.spec.expire_after_s), Some(None));
-            let (map, tables) = after(Ruling::Confirm(ID), &bounded, &spared);
-            assert_eq!(tables, map.tables);
-        }
-    }
-
-    #[test]
-    fn a_suspended_lifetime_waits_for_the_operator_even_in_a_shard_that_has_had_it() {
-        let mut bounded = map([table("t", Some(5))]);
-        bounded.rulings.suspended.insert(ID);
-        for own in [set(table("t", Some(5))), TableSet::default()] {
-            let spared = bounded.tables_for_shard(&own, true).into_owned();
             assert_eq!(spared.served(ID).map(|it| it.spec.expire_after_s), Some(None));
             let (map, tables) = after(Ruling::Confirm(ID), &bounded, &spared);
             assert_eq!(tables, map.tables);

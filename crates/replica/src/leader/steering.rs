@@ -3,7 +3,7 @@
 //! Members change one at a time. A new one is invited, added as a learner, and promoted once its copy is
 //! whole, durable and level with the leader. A replica that is lost is never refilled: it is removed, and
 //! its node is invited like any other. The steps keep the voters [spread](super::spread). None of this needs the catalog to be up,
-//! except that workers find a shard only by the voters in the map. So a sound voter stays while those would be no majority without it.
+//! except that workers find a shard only by the voters in the map. So a voter that is not lost stays while those would be no majority without it.
 //!
 //! A voter whose node the catalog has given up, and that no other hears, is removed too, without waiting for a successor. As long
 //! as it is a voter, no other gets over a reboot (`trust/recovery.rs`). But the rest must first show that they can save an entry.
@@ -154,7 +154,7 @@ pub(crate) fn next_members(view: &View) -> Option<(Membership, &'static str)> {
         // The voters never fall more than one short, so their majority stays a majority of the full count.
         let spare = members.voters.len() + usize::from(lost(voter)) > target.len();
         let rest = without(voter);
-        let may_go = lost(voter) || !view.is_present(voter.id) || can_be_found(view, &rest);
+        let may_go = lost(voter) || can_be_found(view, &rest);
         if spare && may_go && rest.is_majority(|id| view.is_present(id)) {
             return Some((rest, "voter removed"));
         }

@@ -55,7 +55,6 @@ impl Takeover {
         let mut map = newest.clone();
         map.keep_forgotten_writers(&self.order.map);
         map.rulings.with_gaps.clone_from(&self.order.map.rulings.with_gaps);
-        map.rulings.suspended.extend(&self.order.map.rulings.suspended);
         // The plan's orders for the shards would be refused for a history that only this log has heard of.
         let known = held.filter(|held| held.is_newer_than(&self.order.map)).unwrap_or(&self.order.map);
         for (placement, known) in map.shards.iter_mut().zip(&known.shards) {

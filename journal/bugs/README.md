@@ -910,3 +910,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5235: A group that the loop had added could not resume with its scheduler](5235-an-added-group-could-not-resume.md)
 - [5236: `load_best_model_at_end` inside `keep_rows` raised after all training](5236-the-best-model-raised-after-all-training.md)
 - [5237: A renamed layer passed beside a replaced feature](5237-a-renamed-layer-beside-a-replaced-feature.md)
+- [5621: A Lightning trainer that had failed could still save layers and rows of different steps](5621-a-failed-trainer-still-saved.md)
+- [5622: Deleting a checkpoint ended a Lightning run with an `AssertionError`](5622-a-deleted-checkpoint-ended-a-run.md)
+- [5623: With gradient accumulation, a batch that was read ahead of a rollback counted twice (W112)](5623-a-stale-batch-in-an-accumulated-step.md)
+- [5624: `SequentialLR` and `ReduceLROnPlateau` went unseen outside `extra` (W108)](5624-two-schedulers-went-unseen.md)

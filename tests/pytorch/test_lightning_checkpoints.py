@@ -271,9 +271,13 @@ def fit_in_forks(address, name, folder):
             assert (job.bias.item(), count(client, name)) == pytest.approx((steps, steps))
 
 
-def test_forked_ranks_hand_the_model_to_their_parent(cluster, name, tmp_path):
-    """The parent is a new process, since autograd cannot be used before a fork."""
-    call = f"fit_in_forks({cluster.address!r}, {name!r}, Path({str(tmp_path)!r}))"
-    program = f"from pathlib import Path; from {__name__} import fit_in_forks; {call}"
+def run_in_a_new_parent(function, cluster, name, tmp_path):
+    """Autograd cannot be used before a fork."""
+    call = f"{function.__name__}({cluster.address!r}, {name!r}, Path({str(tmp_path)!r}))"
+    program = f"from pathlib import Path; from {function.__module__} import {function.__name__}; {call}"
     environment = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path), "GLOO_SOCKET_IFNAME": "lo"}
     subprocess.run([sys.executable, "-c", program], env=environment, check=True, timeout=4 * PATIENCE_S)
+
+
+def test_forked_ranks_hand_the_model_to_their_parent(cluster, name, tmp_path):
+    run_in_a_new_parent(fit_in_forks, cluster, name, tmp_path)

@@ -111,3 +111,35 @@ def test_an_iterator_may_go_on_past_the_bad_steps(job):
     job.checkpoints.roll_back()
     job.take(range(4, 6))
     assert job.counts() == [1, 1, 0, 0, 1, 1, 0]
+
+
+@pytest.mark.parametrize("is_numbered", [True, False])
+@pytest.mark.parametrize("parts", [2, 4])
+def test_a_stale_batch_is_refused_in_a_step_of_several(cluster, name, tmp_path, parts, is_numbered):
+    """Batch n adds 1 to row n, and a step has `parts` batches."""
+    with embedps.connect(cluster.address, writer=name if is_numbered else None) as client:
+        rows = Embedding(sums(client, name))
+        optimizer = torch.optim.SGD(rows.parameters(), 1.0)
+        checkpoints, place = Checkpoints(tmp_path, client, rows, optimizer), [0]
+
+        def read():
+            while True:
+                place[0] += 1
+                yield torch.tensor([place[0] - 1])
+
+        def train(steps):
+            for step in steps:
+                with client.batch(step) if is_numbered else nullcontext():
+                    for _ in range(parts):
+                        (-rows(next(batches)).sum()).backward()
+                    optimizer.step()
+                    optimizer.zero_grad()
+
+        checkpoints.resume()
+        batches = prefetch(read(), lambda ids: {rows: ids})
+        train(range(2))
+        checkpoints.save(2)
+        train(range(2, 4))
+        place[0] = checkpoints.roll_back() * parts
+        with pytest.raises(RuntimeError, match="read ahead"):
+            train(range(2, 3))

@@ -10,10 +10,10 @@ import embedps
 pytest.importorskip("torch")
 
 from torch import nn
-from torch.optim import SGD, Adam
+from torch.optim import SGD, Adam, lr_scheduler
 from torch.optim.lr_scheduler import CosineAnnealingLR, CyclicLR, ExponentialLR, LinearLR, OneCycleLR
 
-from embedps.torch import Checkpoints
+from embedps.torch import Checkpoints, Embedding
 from embedps.torch._checkpoints.optimizers import Optimizers
 from jobs import IDS, Job, Model
 from torch_loops import sums
@@ -266,3 +266,21 @@ def test_a_renamed_layer_is_refused(life, name, change):
 def test_a_feature_comes_and_another_goes_in_two_restarts(life):
     life(in_groups, keys="ab").train(2)
     assert [life(in_groups, keys=it).checkpoints.resume() for it in ("abc", "ac")] == [2, 2]
+
+
+@pytest.mark.parametrize("outer", ["SequentialLR", "ReduceLROnPlateau"])
+def test_a_scheduler_without_its_bases_init_must_be_in_extra_too(client, name, tmp_path, outer):
+    def start():
+        rows = Embedding(sums(client, name))
+        optimizer = SGD(rows.parameters(), 1.0)
+        warm_up = LinearLR(optimizer, 0.1)
+        arguments = ([warm_up], []) if outer == "SequentialLR" else ()
+        unsaved = getattr(lr_scheduler, outer)(optimizer, *arguments)
+        return Checkpoints(tmp_path, client, rows, optimizer, extra={"warm_up": warm_up}), unsaved
+
+    checkpoints, _unsaved = start()
+    checkpoints.resume()
+    checkpoints.save(1)
+    checkpoints, _unsaved = start()
+    with pytest.raises(ValueError, match=outer):
+        checkpoints.resume()

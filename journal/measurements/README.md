@@ -16,6 +16,7 @@ These are past runs. [The benchmarks](../../docs/benchmarks.md) have the current
 - [4991: The closing timing of 0.5.0](4991-the-closing-timing-of-0.5.0.md)
 - [4992: The figures that were published with 0.4.0](4992-the-figures-of-0.4.0.md)
 - [2582: The open questions of the closing timing](2582-the-open-questions-of-the-closing-timing.md)
+- [5625: What the fixes of losses and wrong answers cost the standard job](5625-what-the-fixes-of-losses-cost.md)
 
 ## Runs on many machines
 

@@ -7,3 +7,5 @@
 **Fix.** Such a restore or clone is also given up at the limit if the other tables have grown beside it. Sparing only `--drop-first`, as the tester suggested, would fail the restore of a full cluster whose tables were dropped by hand.
 
 **Test.** `test_a_restore_under_new_names_gives_way_to_training`.
+
+The node now acts before the catalog's check at a restore's last step, so the case that covered that check got another message. `test_a_teams_restore_must_fit_at_its_last_step` expects the node's message there, and reaches the catalog's check with room that is only reserved.

@@ -9,3 +9,5 @@
 **Fix.** Growth is counted for each replica, and only while it is whole.
 
 **Test.** The same story.
+
+**Still open.** A node that restarted at its limit also gave up a restore that replaced no table, though no other table grew. I suspect that a replica is whole before its rows are measured, and have not proved it.

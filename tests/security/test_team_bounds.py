@@ -130,11 +130,18 @@ def test_a_teams_restore_leaves_other_teams_room_to_train(
         assert error is None, f"the restore has taken the memory that another team's pushes need: {error}"
 
 
-@pytest.mark.parametrize("others_rows", [250_000, 50_000], ids=["too many", "control"])
-def test_the_catalog_checks_that_a_teams_restore_fits(
-    start_cluster: StartCluster, tmp_path: Path, others_rows: int
+@pytest.mark.parametrize(
+    ("others_rows", "reserves", "refusal"),
+    [(250_000, False, "a node needed the memory"), (500, True, "with their rows"), (50_000, False, None)],
+    ids=["too many", "reserved", "control"],
+)
+def test_a_teams_restore_must_fit_at_its_last_step(
+    start_cluster: StartCluster, tmp_path: Path, others_rows: int, reserves: bool, refusal: str | None
 ) -> None:
-    """Another team's rows come after the command's own last check, as if it had made none."""
+    """Another team's rows come after the command's own last check, as if it had made none.
+
+    A node that sees them grow gives the restore up. If their room is only reserved, the catalog refuses.
+    """
     with start_cluster(1, replicas=1, shards=2).connect() as source:
         source.table("ads.t", 64).load(np.ones((230_000, 64), np.float32))
         source.snapshot(tmp_path / "s").result(PATIENCE_S)
@@ -149,6 +156,9 @@ def test_the_catalog_checks_that_a_teams_restore_fits(
         try:
             last_step.wait()
             table = other.table("feed.t", 64)
+            for bits in range(17, 7, -1) if reserves else ():
+                with suppress(embedps.Error):
+                    other.table(f"feed.{bits}", 64, lifetime=embedps.Lifetime(max_rows=1 << bits))
             for ids in np.array_split(np.arange(others_rows), 25):
                 assert failure(table, ids) is None
             sizes_heard(cluster)
@@ -156,7 +166,7 @@ def test_the_catalog_checks_that_a_teams_restore_fits(
             said = restore.communicate(timeout=PATIENCE_S)[1]
         finally:
             restore.kill()
-        assert "with their rows" in said if others_rows > 50_000 else restore.returncode == 0, said
+        assert refusal in said if refusal else restore.returncode == 0, said
         assert failure(table, IDS + 10**7) is None
 
 

@@ -840,7 +840,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5802: On Ray, the end of a job dropped its workers' last pushes in silence](5802-ray-workers-lost-their-last-pushes.md)
 - [5820: On Ray, a returned machine waited for two workers to start before it got its node](5820-ray-started-two-workers-for-a-returned-machine.md)
 - [5821: An actor's call could still return although its push was not saved](5821-an-actors-call-returned-without-its-pushes.md)
-- [5822: A cursor misses another table under a name of two renames ago (open)](5822-a-cursor-misses-a-name-that-was-two-renames-ago.md)
+- [5822: A cursor misses another table under a name of two renames ago](5822-a-cursor-misses-a-name-that-was-two-renames-ago.md)
 
 ## Tests and the simulator
 

@@ -120,6 +120,8 @@ class Machine:
 
     def form(self, *options: str) -> None:
         """Keeps when each server was ready, and when each workers' machine had loaded its rows."""
+        # The command may reach the machines at different times, which is no part of forming.
+        self.meet({})
         began = time.time()
         if self.is_observer:
             self.run("init", "--address", self.seeds, "--nodes", str(len(self.servers)), *options)

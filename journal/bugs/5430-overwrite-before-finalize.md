@@ -9,4 +9,6 @@
 **Fix.** A record vouches only for a table that cannot be trained. Any other needs `--overwrite-version`, which below level 4 is used up by setting the same rate again. A running follower locks the rate when the level rises.
 So such a follower needs an operator at each restart until then. Refusing to take over any trainable table below level 4 would also stop a *running* follower from overwriting training, which is now a known issue. But it would end fresh rows for the whole of an upgrade.
 
-**Test.** `test_a_restart_takes_no_table_over_again_until_finalize_has_locked_it`.
+**Test.** `test_no_follower_overwrites_training_before_finalize`.
+
+**Later.** The running follower is [6400](6400-a-running-follower-overwrote-training.md), whose rule replaces the one above.

@@ -12,15 +12,10 @@ from cluster import PATIENCE_S, Cluster, StartCluster
 from old.make_sample import TRAINED
 from snapshots import count, counters
 from test_changes_made_once import on_another_machine, run_until_it_shows
-from test_copies_before_finalize import trainable_pair
-from test_follow import Follow, assert_level, contents, count_up, follow
-from test_follow_alterations import train
 from test_incremental import restored_count
 from test_old_releases import open_folders, unpack
 from test_series_and_clocks import take_at
 from test_table_races import filled
-
-__all__ = ["follow"]  # a fixture
 
 
 @pytest.mark.open_bug("The retry of a drop or a swap from another machine is a new change")
@@ -45,23 +40,6 @@ def test_no_push_is_saved_in_a_swapped_out_table_before_finalize(
         (table := worker.table("live", 1)).push([7], np.ones((1, 1), np.float32)).result(PATIENCE_S)
         operator.rename_table(operator.clone_table("live", "next"), "live", swap=True)
         assert table.push([7], np.ones((1, 1), np.float32)).exception(PATIENCE_S)
-
-
-@pytest.mark.isolated
-@pytest.mark.open_bug(
-    "Before `finalize`, a running follower overwrites training on a table that it took over"
-)
-def test_a_running_follower_spares_a_table_that_is_trained_before_finalize(
-    start_cluster: StartCluster, follow: Follow, tmp_path: Path
-) -> None:
-    source, destination = pair = trainable_pair(start_cluster, tmp_path)
-    assert_level(follower := follow(*pair, "--overwrite", "t"), *pair)
-    with destination.connect() as job:
-        train(job.table("t"))
-    trained = contents(destination)
-    count_up(source)
-    follower.wait_until_level()
-    assert contents(destination) == trained
 
 
 @pytest.mark.open_bug("Snapshots that are copied into another series are placed by the clock")

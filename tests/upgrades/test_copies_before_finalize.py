@@ -72,24 +72,34 @@ def trainable_pair(start_cluster: StartCluster, folder: Path) -> tuple[Cluster, 
 
 
 @pytest.mark.isolated
-def test_a_restart_takes_no_table_over_again_until_finalize_has_locked_it(
+def test_no_follower_overwrites_training_before_finalize(
     start_cluster: StartCluster, follow: Follow, tmp_path: Path
 ) -> None:
     source, destination = pair = trainable_pair(start_cluster, tmp_path)
     options = ["--overwrite", "t"]
     with destination.connect() as job:
-        for _ in range(2):
+        train(table := job.table("t"))
+        trained = contents(destination)
+        assert "set_lr(0)" in follow(*pair, *options).error()
+        assert contents(destination) == trained
+        table.set_lr(0)
+        for restarts in False, True:
             assert_level(follower := follow(*pair, *options), *pair)
-            follower.kill()
-            train(job.table("t"))
+            if restarts:
+                follower.kill()
+            table.set_lr(1)
+            train(table)
             trained = contents(destination)
+            count_up(source)
+            assert "set_lr(0)" in (follow(*pair, *options) if restarts else follower).error()
+            table.set_lr(0)
             options = advice(follow(*pair, *options))
             assert contents(destination) == trained
         assert_level(follower := follow(*pair, *options), *pair)
+        follower.kill()
         eventually(
             lambda: "level 4" in destination.run("upgrade", "finalize", check=False).stdout, "finalize"
         )
-        eventually(lambda: job.table("t").lr < 1e-30, "the running follower to lock the table")
-    follower.kill()
-    count_up(source)
-    assert_level(follow(*pair), *pair)
+        count_up(source)
+        assert_level(follow(*pair), *pair)
+        assert 0 < job.table("t").lr < 1e-30

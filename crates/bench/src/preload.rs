@@ -15,7 +15,9 @@ use crate::options::{Model, Part, Workload};
 use crate::tables::{DIM, Definition, definitions};
 
 const MAX_LOADERS: usize = 4;
-const FLOATS_PER_PUSH: usize = 16_384 * DIM;
+/// A push has this many rows of the standard width, or more if its parts would be small. A shard's cost is mostly per part.
+const MIN_ROWS_PER_PUSH: usize = 16_384;
+const MIN_ROWS_PER_PART: usize = 256;
 const MAX_UNANSWERED_PUSHES: usize = 4;
 const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -58,8 +60,9 @@ pub(crate) fn preload(
 fn fill(cluster: &Cluster, clients: &[Client], table: &Table, rows: u64, part: Part) -> Result<()> {
     let share = |index: u32| (u128::from(rows) * u128::from(index) / u128::from(part.count)) as u64;
     let (first, end, dim) = (share(part.index), share(part.index + 1), table.spec.dim as usize);
-    let rows_per_push = (FLOATS_PER_PUSH / dim.max(DIM)) as u64;
-    let gradients = random_gradients(FLOATS_PER_PUSH, &mut Random::seed_from_u64(0));
+    let floats_per_push = DIM * MIN_ROWS_PER_PUSH.max(MIN_ROWS_PER_PART * clients[0].map().shards.len());
+    let rows_per_push = (floats_per_push / dim.max(DIM)) as u64;
+    let gradients = random_gradients(floats_per_push, &mut Random::seed_from_u64(0));
     let next = AtomicU64::new(first);
 
     let load = &async |client: &Client| {

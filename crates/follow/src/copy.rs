@@ -19,7 +19,7 @@ use std::time::Duration;
 use embedps_admin::Error::{Refused, Split};
 use embedps_admin::{Feed, FeedPage, FeedRequest};
 use embedps_client::{Client, Edit};
-use embedps_protocol::{Level, Refusal, ShardId};
+use embedps_protocol::{Refusal, ShardId};
 use embedps_table::Changes;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use crate::PATIENCE;
 use crate::budget::{Allowance, Place, ROUND_BYTES};
 use crate::drafts::put_in_place;
-use crate::ends::{Ends, can_be_trained};
+use crate::ends::Ends;
 use crate::error::Error;
 use crate::leftovers::{LISTING_PERIOD, Search};
 use crate::metrics::Meter;
@@ -59,8 +59,6 @@ pub(crate) struct Copy<'a> {
     place: Place,
     /// The newest of the source's that came with a page.
     shown_map_version: u64,
-    /// The destination's map had too low a level to lock the copy's rate at this version.
-    early_map_version: u64,
 }
 
 /// One of the source's.
@@ -125,14 +123,13 @@ impl<'a> Copy<'a> {
             refreshed_at: now,
             place,
             shown_map_version: 0,
-            early_map_version: 0,
         })
     }
 
-    /// Returns once an `alter`, a restore, a `recover`, a split or `finalize` calls for resuming anew, or a draft has been put in place.
+    /// Returns once an `alter`, a restore, a `recover` or a split calls for resuming anew, or a draft has been put in place.
     pub(crate) async fn run(mut self) -> Result<(), Error> {
         let (mut due, mut is_unmeasured) = (Instant::now(), self.pair.is_draft());
-        while self.is_current() && !self.may_lock_rate().await {
+        while self.is_current() {
             let now = Instant::now();
             let is_due = now >= due;
             if is_due {
@@ -187,17 +184,6 @@ impl<'a> Copy<'a> {
             }
         }
         Ok(self.is_current())
-    }
-
-    /// Whether the copy can be trained, and the destination has reached the level at which [that can be stopped](Ends::lock_rate).
-    async fn may_lock_rate(&mut self) -> bool {
-        if !can_be_trained(&self.pair.table) || self.ends.destination.map().version <= self.early_map_version
-        {
-            return false;
-        }
-        let Ok(Ok(map)) = timeout(HEARTBEAT, self.ends.destination_map()).await else { return false };
-        self.early_map_version = map.version;
-        map.level >= Level::FOURTH
     }
 
     fn has_more(&self) -> bool {

@@ -17,7 +17,7 @@ use embedps_client::Error::{NoSuchTable, Refused, TableRenamed};
 use embedps_client::{Client, Config};
 use embedps_protocol::copies::{FROZEN, LOCKED_RATE, drafted_name, is_frozen, reserves_draft_name};
 use embedps_protocol::{ClusterId, ClusterMap, HistoryId, Level, MAX_STALENESS, Prefix, ShardId, WriterTag};
-use embedps_table::{NamedSettings, Rate, SettingSet, Storage, Table, TableSpec, Wire, name_hash};
+use embedps_table::{NamedSettings, SettingSet, Storage, Table, TableSpec, Wire, name_hash};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -140,6 +140,7 @@ impl Ends {
                     error @ (Error::UnfitCopy { .. }
                     | Error::Occupied(_)
                     | Error::Reclaimed { .. }
+                    | Error::Trainable(_)
                     | Error::Client(NoSuchTable(_) | TableRenamed { .. })),
                 ) => {
                     if !self.has_followed(name).await? {
@@ -253,7 +254,11 @@ impl Ends {
             Err(NoSuchTable(_)) => return Ok(Found::Nothing),
             other => other?,
         };
-        // First, since the advice on a flaw is to drop the table.
+        // The way out changes the table's version, so this comes before the advice to name that.
+        if can_be_trained(&copy) && self.options.overwrite.contains(name) {
+            self.map_to_lock(&copy).await?;
+        }
+        // Before the flaws, since the advice on one is to drop the table.
         let standing = self.standing(destination, &copy).await?;
         // The operator may mend a wire that was altered, but one that suited an earlier source is a flaw.
         let is_wire_altered = original.spec.altered.union(copy.spec.altered).wire
@@ -370,11 +375,7 @@ impl Ends {
         if is_frozen(copy) || copy.rate == LOCKED_RATE {
             return Ok(());
         }
-        let map = self.destination_map().await?;
-        // An earlier release would apply the gradients at that rate, and so train nothing in silence.
-        if map.level < Level::FOURTH {
-            return self.use_up_version(map, copy).await;
-        }
+        let Some(map) = self.map_to_lock(copy).await? else { return Ok(()) };
         tracing::info!(
             "table {:?} at --to had the learning rate {}, and now takes no gradients until it is given one",
             copy.name,
@@ -384,19 +385,14 @@ impl Ends {
         Err(Error::Changed(copy.name.clone()))
     }
 
-    /// If the user has given this version of the copy, changes it by setting the same rate, so that the same command cannot take it again.
-    async fn use_up_version(&self, map: Arc<ClusterMap>, copy: &Table) -> Result<(), Error> {
-        if !self.options.overwrite_versions.contains(&copy.version) {
-            return Ok(());
+    /// The destination's map, if its level can lock a rate. Otherwise it fails unless the copy's rate is 0 already.
+    async fn map_to_lock(&self, copy: &Table) -> Result<Option<Arc<ClusterMap>>, Error> {
+        let map = self.destination_map().await?;
+        // An earlier release would apply the gradients at the locked rate, and so train nothing in silence.
+        match map.level >= Level::FOURTH {
+            false if can_be_trained(copy) => Err(Error::Trainable(copy.name.clone())),
+            can_lock => Ok(can_lock.then_some(map)),
         }
-        // A chosen rate also voids the bookmarks, so that rows which have been trained are copied again.
-        let rate = Rate::chosen(copy.rate.lr);
-        self.destination_admin.set_rate_of_version(map, copy, rate).await?;
-        let now = self.destination.open_table(&copy.name, PATIENCE).await?;
-        if (now.id, now.spec, now.rate) == (copy.id, copy.spec, rate) {
-            self.adopt(&now);
-        }
-        Err(Error::Changed(copy.name.clone()))
     }
 
     /// The whole and the latest.
@@ -419,7 +415,7 @@ impl Ends {
 }
 
 /// Whether gradients would move its rows without any change that a follower sees.
-pub(crate) fn can_be_trained(table: &Table) -> bool {
+fn can_be_trained(table: &Table) -> bool {
     table.rate.lr != 0.0 && table.rate != LOCKED_RATE
 }
 

@@ -32,6 +32,11 @@ pub enum Error {
     )]
     Reclaimed { table: String, version: u64 },
     #[error(
+        "table {0:?} at --to has a learning rate, and before level 4 a follower would overwrite training on it unnoticed. Run \
+         `embedps upgrade finalize` there, or call `set_lr(0)` on that table"
+    )]
+    Trainable(String),
+    #[error(
         "table {table:?} would be under the quota for \"{prefix}\" at --to, which needs a max_rows, and a copy evicts nothing. Lift \
          that quota with `embedps quota`, or leave this table out, with --prefix or by naming the others"
     )]
@@ -90,7 +95,7 @@ impl Error {
     pub(crate) fn is_unfit_copy(&self) -> bool {
         matches!(
             self,
-            Self::UnfitCopy { .. } | Self::Occupied(_) | Self::Reclaimed { .. } | Self::UnderQuota { .. }
+            Self::UnfitCopy { .. } | Self::Occupied(_) | Self::Reclaimed { .. } | Self::Trainable(_) | Self::UnderQuota { .. }
         )
     }
 

@@ -915,3 +915,4 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5623: With gradient accumulation, a batch that was read ahead of a rollback counted twice (W112)](5623-a-stale-batch-in-an-accumulated-step.md)
 - [5624: `SequentialLR` and `ReduceLROnPlateau` went unseen outside `extra` (W108)](5624-two-schedulers-went-unseen.md)
 - [6400: Before `finalize`, a running follower overwrote training](6400-a-running-follower-overwrote-training.md)
+- [6401: A wrong clock ordered the snapshots of merged series](6401-a-wrong-clock-ordered-merged-series.md)

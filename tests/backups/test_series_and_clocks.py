@@ -86,3 +86,24 @@ def test_older_snapshots_that_are_copied_in_stay_older(cluster, client, name, tm
     assert restored_count(client, table.name, new) == 6
     newest.append(run(new))
     assert sorted(it for it in new.iterdir() if it.is_dir()) == newest
+
+
+@pytest.mark.parametrize("has_numbers", [True, False], ids=["numbered", "as of 0.5.0"])
+def test_a_series_whose_clock_was_ahead_stays_older_in_another_folder(
+    cluster, client, name, tmp_path, has_numbers
+):
+    (table, _), old, new = counters(client, name), tmp_path / "old", tmp_path / "new"
+
+    def run(offset: str, folder: Path) -> Path:
+        count(table).result(PATIENCE_S)
+        return take_at(cluster, offset, folder, table.name, "--keep=2")
+
+    *_, newest = run("+1h", old), run("+0", old), run("+0", new)
+    shutil.copytree(
+        old, new, dirs_exist_ok=True, ignore=None if has_numbers else shutil.ignore_patterns("_order-*")
+    )
+    assert restored_count(client, table.name, new) == 4
+    second = run("+0", new)
+    assert newest.exists()
+    third = run("+0", new)
+    assert sorted(it for it in new.iterdir() if it.is_dir()) == [second, third]

@@ -1,6 +1,5 @@
 """Changes of tables and folders that the one who acts next cannot see."""
 
-import shutil
 from contextlib import suppress
 from pathlib import Path
 
@@ -10,11 +9,8 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster
 from old.make_sample import TRAINED
-from snapshots import count, counters
 from test_changes_made_once import on_another_machine, run_until_it_shows
-from test_incremental import restored_count
 from test_old_releases import open_folders, unpack
-from test_series_and_clocks import take_at
 from test_table_races import filled
 
 
@@ -40,18 +36,6 @@ def test_no_push_is_saved_in_a_swapped_out_table_before_finalize(
         (table := worker.table("live", 1)).push([7], np.ones((1, 1), np.float32)).result(PATIENCE_S)
         operator.rename_table(operator.clone_table("live", "next"), "live", swap=True)
         assert table.push([7], np.ones((1, 1), np.float32)).exception(PATIENCE_S)
-
-
-@pytest.mark.open_bug("Snapshots that are copied into another series are placed by the clock")
-def test_a_series_whose_clock_was_once_ahead_stays_older_in_another_folder(
-    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
-) -> None:
-    (table, _), old, new = counters(client, name), tmp_path / "old", tmp_path / "new"
-    for offset, folder in ("+1h", old), ("+0", old), ("+0", new):
-        count(table).result(PATIENCE_S)
-        take_at(cluster, offset, folder, table.name, "--keep=1")
-    shutil.copytree(old, new, dirs_exist_ok=True)
-    assert restored_count(client, table.name, new) == 4
 
 
 @pytest.mark.open_bug(

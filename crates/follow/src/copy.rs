@@ -22,7 +22,7 @@ use embedps_client::{Client, Edit};
 use embedps_protocol::{Refusal, ShardId};
 use embedps_table::Changes;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::PATIENCE;
 use crate::budget::{Allowance, Place, ROUND_BYTES};

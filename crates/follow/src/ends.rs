@@ -387,7 +387,7 @@ impl Ends {
 
     /// The destination's map, if its level can lock a rate. Otherwise it fails unless the copy's rate is 0 already.
     async fn map_to_lock(&self, copy: &Table) -> Result<Option<Arc<ClusterMap>>, Error> {
-        let map = self.destination_map().await?;
+        let map = Box::pin(self.destination_map()).await?;
         // An earlier release would apply the gradients at the locked rate, and so train nothing in silence.
         match map.level >= Level::FOURTH {
             false if can_be_trained(copy) => Err(Error::Trainable(copy.name.clone())),

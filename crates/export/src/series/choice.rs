@@ -9,15 +9,16 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use chrono::{DateTime, Local, NaiveDateTime};
 use embedps_protocol::ClusterMap;
+use futures_util::{StreamExt, stream};
 
 use super::holds::Hold;
 use super::markers::Marker;
 use super::names::time_of;
-use super::order::Order;
+use super::order::{Cuts, Order};
 use crate::cut::Ticket;
 use crate::finished::Finished;
 use crate::folder::{Folder, Listing};
-use crate::job::Job;
+use crate::job::{Job, PARALLEL_LOADS};
 use crate::manifest::is_manifest;
 
 /// How often it chooses, if retention keeps deleting the snapshots that it looks at.
@@ -174,10 +175,28 @@ impl<'a> Choice<'a> {
             });
         };
         self.check_clock(&names, name)?;
+        let (name, snapshot) = self.latest_by_cuts(&names, name, snapshot).await;
         for head in &heads {
             self.check_rival(name, &snapshot, head).await?;
         }
         Ok((name, snapshot))
+    }
+
+    /// A snapshot that was copied here has the number that another folder's clocks gave it, and so may be newer than the chosen one.
+    async fn latest_by_cuts(&self, names: &[&'a str], name: &'a str, chosen: Finished) -> (&'a str, Finished) {
+        let tables = self.tables.cloned().unwrap_or_else(|| chosen.table_names());
+        let older = names.iter().copied().skip_while(|it| *it != name).skip(1).filter(|it| self.is_in_time(it));
+        // An old one may be damaged, or in an archive that cannot be read at once.
+        let read = async |name: &'a str| {
+            Some((name, Finished::if_finished(self.folder.subfolder(name).ok()?).await.ok()??))
+        };
+        let mut others = stream::iter(Vec::from_iter(older.map(read))).buffered(PARALLEL_LOADS);
+        let mut latest = (name, chosen);
+        while let Some(other) = others.next().await {
+            let is_later = |it: &Finished| tables.is_subset(&it.table_names()) && Cuts::of(it).are_after(&Cuts::of(&latest.1));
+            latest = other.filter(|(_, it)| is_later(it)).unwrap_or(latest);
+        }
+        latest
     }
 
     /// Whether it is another cluster's and lacks the wanted tables, which an older one of its series may have.

@@ -3,6 +3,7 @@
 //! A run lists the folder before its cut, and gives its snapshot the next number. So a snapshot comes after all that were begun
 //! before its run, whatever the clocks say. A number is also at least the clock's milliseconds, so snapshots that were taken
 //! in two folders and then copied into one merge by their times. Among equal numbers, the names decide.
+//! Those times may have been wrong, so the shards' logs have the last word on what is restored or deleted: see [`Cuts`].
 //!
 //! A snapshot without a number gets one from the rules in [`Order::of`], which the next run writes down.
 
@@ -10,9 +11,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
+use embedps_protocol::{ClusterId, Lineage};
 
 use super::markers::Marker;
 use super::names::time_of;
+use crate::finished::Finished;
 use crate::folder::{Folder, Listing};
 
 /// Release 0.5.0 put this before the name of a snapshot that was older than one with an earlier name.
@@ -76,6 +79,28 @@ impl Order {
             Marker::Order.put(folder, &format!("{number:015}"), name).await?;
         }
         Ok(())
+    }
+}
+
+/// The log of each shard up to the entry at which a snapshot has cut it. Manifests before format 4 do not say.
+pub(super) struct Cuts {
+    cluster: Option<ClusterId>,
+    logs: BTreeMap<u32, Lineage>,
+}
+
+impl Cuts {
+    pub(super) fn of(snapshot: &Finished) -> Self {
+        let shards = snapshot.parts.iter().flat_map(|it| it.about.ranges.iter().zip(&it.about.cut_origins));
+        let logs = shards.map(|(range, origin)| (range.shard, origin.ancestry.lineage.clone())).collect();
+        Self { cluster: snapshot.cluster(), logs }
+    }
+
+    /// Whether every shard had passed the other's cut. Cuts on the two sides of a `recover` or a rollback have no such order.
+    pub(super) fn are_after(&self, other: &Self) -> bool {
+        let has_passed = |(shard, theirs): (&u32, &Lineage)| {
+            self.logs.get(shard).is_some_and(|own| own.last() != theirs.last() && own.reigns_since(theirs.last()).is_some())
+        };
+        self.cluster == other.cluster && !other.logs.is_empty() && other.logs.iter().all(has_passed)
     }
 }
 

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use super::holds::is_held;
 use super::markers::{Files, Marker, new_word};
 use super::marks::{Marks, PULSE_PERIOD};
-use super::order::Order;
+use super::order::{Cuts, Order};
 use super::read_back::{Unsound, read_all_back};
 use crate::finished::Finished;
 use crate::folder::Folder;
@@ -33,6 +33,8 @@ pub(super) struct Retention<'a> {
     /// How many good snapshots it has passed, and their tables.
     kept: usize,
     saved: BTreeSet<String>,
+    /// Those of the snapshots that have taken one of the places that `--keep` gives, except the run's own.
+    kept_cuts: Vec<Cuts>,
     /// The newest of those, unless it has just been read back.
     unread: Option<String>,
     /// The folder's files after the time in which any run that lives has shown it.
@@ -45,7 +47,7 @@ enum State {
     Unfinished,
     /// It has failed to be read back, so no run has reported it as written.
     Unsound,
-    Good(BTreeSet<String>),
+    Good(BTreeSet<String>, Cuts),
 }
 
 impl<'a> Retention<'a> {
@@ -57,7 +59,7 @@ impl<'a> Retention<'a> {
         written: Option<BTreeSet<String>>,
     ) -> Self {
         let (kept, saved) = (written.is_some().into(), written.unwrap_or_default());
-        Self { marks, keep, own, kept, saved, unread: None, later: None, deleted: 0 }
+        Self { marks, keep, own, kept, saved, kept_cuts: Vec::new(), unread: None, later: None, deleted: 0 }
     }
 
     /// Says what it has done.
@@ -80,19 +82,20 @@ impl<'a> Retention<'a> {
                     continue;
                 }
             };
-            let is_wanted = match (&state, self.keep) {
+            let (is_good, is_finished) = (matches!(state, State::Good(..)), !matches!(state, State::Unfinished));
+            let is_wanted = match (state, self.keep) {
                 (State::Unfinished, _) => self.may_yet_finish(files, name).await?,
                 (State::Unsound, _) => false,
-                (State::Good(tables), Some(keep)) => self.count(name, tables, keep),
-                (State::Good(_), None) => break,
+                (State::Good(tables, cuts), Some(keep)) => self.count(name, tables, cuts, keep),
+                (State::Good(..), None) => break,
             };
             if is_wanted || parents.values().any(|parent| *parent == name) {
                 continue;
             }
-            if matches!(state, State::Good(_)) {
+            if is_good {
                 self.read_newest_back().await?;
             }
-            if self.delete(name, !matches!(state, State::Unfinished)).await? {
+            if self.delete(name, is_finished).await? {
                 self.deleted += usize::from(name != own.1);
                 if let Some(parent) = parents.remove(name) {
                     marks.folder.delete(&marks.need(name, parent)).await?;
@@ -134,18 +137,22 @@ impl<'a> Retention<'a> {
             }
             marks.note_checked(name).await?;
         }
-        let tables = marks.tables_in(name).await?;
-        Ok(if tables.is_empty() { State::Unfinished } else { State::Good(tables) })
+        let snapshot = Finished::if_finished(marks.folder.subfolder(name)?).await?;
+        Ok(snapshot.map_or(State::Unfinished, |it| State::Good(it.table_names(), Cuts::of(&it))))
     }
 
-    /// Says whether this good snapshot is one to keep.
-    fn count(&mut self, name: &str, tables: &BTreeSet<String>, keep: usize) -> bool {
-        let is_wanted = self.kept < keep || !tables.is_subset(&self.saved);
+    /// Says whether this good snapshot is one to keep. It stays for as long as an older one has its place.
+    fn count(&mut self, name: &str, tables: BTreeSet<String>, cuts: Cuts, keep: usize) -> bool {
+        let is_misplaced = self.kept_cuts.iter().any(|kept| cuts.are_after(kept));
+        let is_wanted = self.kept < keep || is_misplaced || !tables.is_subset(&self.saved);
+        if self.kept < keep {
+            self.kept_cuts.push(cuts);
+        }
         if self.kept == 0 {
             self.unread = Some(name.into());
         }
         if is_wanted {
-            self.saved.extend(tables.iter().cloned());
+            self.saved.extend(tables);
             self.kept += 1;
         }
         is_wanted

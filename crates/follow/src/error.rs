@@ -95,7 +95,11 @@ impl Error {
     pub(crate) fn is_unfit_copy(&self) -> bool {
         matches!(
             self,
-            Self::UnfitCopy { .. } | Self::Occupied(_) | Self::Reclaimed { .. } | Self::Trainable(_) | Self::UnderQuota { .. }
+            Self::UnfitCopy { .. }
+                | Self::Occupied(_)
+                | Self::Reclaimed { .. }
+                | Self::Trainable(_)
+                | Self::UnderQuota { .. }
         )
     }
 

@@ -183,9 +183,15 @@ impl<'a> Choice<'a> {
     }
 
     /// A snapshot that was copied here has the number that another folder's clocks gave it, and so may be newer than the chosen one.
-    async fn latest_by_cuts(&self, names: &[&'a str], name: &'a str, chosen: Finished) -> (&'a str, Finished) {
+    async fn latest_by_cuts(
+        &self,
+        names: &[&'a str],
+        name: &'a str,
+        chosen: Finished,
+    ) -> (&'a str, Finished) {
         let tables = self.tables.cloned().unwrap_or_else(|| chosen.table_names());
-        let older = names.iter().copied().skip_while(|it| *it != name).skip(1).filter(|it| self.is_in_time(it));
+        let older =
+            names.iter().copied().skip_while(|it| *it != name).skip(1).filter(|it| self.is_in_time(it));
         // An old one may be damaged, or in an archive that cannot be read at once.
         let read = async |name: &'a str| {
             Some((name, Finished::if_finished(self.folder.subfolder(name).ok()?).await.ok()??))
@@ -193,7 +199,9 @@ impl<'a> Choice<'a> {
         let mut others = stream::iter(Vec::from_iter(older.map(read))).buffered(PARALLEL_LOADS);
         let mut latest = (name, chosen);
         while let Some(other) = others.next().await {
-            let is_later = |it: &Finished| tables.is_subset(&it.table_names()) && Cuts::of(it).are_after(&Cuts::of(&latest.1));
+            let is_later = |it: &Finished| {
+                tables.is_subset(&it.table_names()) && Cuts::of(it).are_after(&Cuts::of(&latest.1))
+            };
             latest = other.filter(|(_, it)| is_later(it)).unwrap_or(latest);
         }
         latest

@@ -98,7 +98,9 @@ impl Cuts {
     /// Whether every shard had passed the other's cut. Cuts on the two sides of a `recover` or a rollback have no such order.
     pub(super) fn are_after(&self, other: &Self) -> bool {
         let has_passed = |(shard, theirs): (&u32, &Lineage)| {
-            self.logs.get(shard).is_some_and(|own| own.last() != theirs.last() && own.reigns_since(theirs.last()).is_some())
+            self.logs
+                .get(shard)
+                .is_some_and(|own| own.last() != theirs.last() && own.reigns_since(theirs.last()).is_some())
         };
         self.cluster == other.cluster && !other.logs.is_empty() && other.logs.iter().all(has_passed)
     }

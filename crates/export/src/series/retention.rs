@@ -82,7 +82,8 @@ impl<'a> Retention<'a> {
                     continue;
                 }
             };
-            let (is_good, is_finished) = (matches!(state, State::Good(..)), !matches!(state, State::Unfinished));
+            let (is_good, is_finished) =
+                (matches!(state, State::Good(..)), !matches!(state, State::Unfinished));
             let is_wanted = match (state, self.keep) {
                 (State::Unfinished, _) => self.may_yet_finish(files, name).await?,
                 (State::Unsound, _) => false,

@@ -78,3 +78,5 @@ These are past runs. [The benchmarks](../../docs/benchmarks.md) have the current
 - [4801: Why a restore is slower than a snapshot](4801-why-a-restore-is-slower-than-a-snapshot.md)
 - [5021: The servers' roofline, and five redesigns that did not pay](5021-the-roofline-and-redesigns-that-did-not-pay.md)
 - [5022: Where a row's CPU goes on Emerald Rapids, and what moves it](5022-where-a-rows-cpu-goes.md)
+- [6402: Forming takes six seconds, and the preload's parts were too small](6402-forming-and-the-preload.md)
+- [6410: Twelve real servers, in turn with 0.5.0](6410-twelve-servers-in-turn.md)

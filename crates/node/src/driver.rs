@@ -209,7 +209,6 @@ impl Driver {
             report,
             line_bytes,
             line_notices,
-            sockets: self.memory.gate.socket_memory(),
             map: self.node.map().cloned(),
             totals: self.watch.totals.clone(),
             response_bytes: self.clients.queued_bytes(),

@@ -40,6 +40,7 @@ mod quota;
 mod rows;
 mod seeds;
 mod slow_pushes;
+mod socket_gauge;
 mod sockets;
 mod stripes;
 mod unread;

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use embedps_net::SocketMemory;
 use embedps_protocol::Time;
 use embedps_store::ReadGate;
 use tokio::sync::{Mutex, MutexGuard};
@@ -19,6 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cpu_clock::thread_cpu;
 use crate::limits::MemoryBudget;
+use crate::socket_gauge::{self, SocketGauge};
 use crate::unread::Unread;
 
 /// The least slack at which the allocator may keep free memory. With less, one burst of freed buffers and half-used huge pages
@@ -30,7 +30,6 @@ const MAX_PERIOD_MS: u64 = 100;
 /// A message that finds no room is read anyway after this long at the front of the queue, since freeing memory may depend on it.
 /// This must stay short: the kernel ends a peer's connection that stalls for 5 s, and its message then starts over.
 const PATIENCE: Duration = Duration::from_secs(1);
-const SOCKETS_PERIOD: Duration = Duration::from_millis(500);
 const RETRY_PERIOD: Duration = Duration::from_millis(2);
 /// A purge makes the allocator walk all free memory. The driver then pauses purges for this many times as long as that took.
 const PAUSES_PER_PURGE: u32 = 50;
@@ -163,9 +162,9 @@ pub(crate) struct MemoryGate {
     large_bytes: u64,
     /// The size of the messages that are being read. The kernel counts only the part that has arrived.
     coming_bytes: AtomicU64,
-    /// The unsent and the unread bytes in the kernel's socket buffers, at the last measurement.
-    buffered_bytes: [AtomicU64; 2],
-    kept_buffer_bytes: u64,
+    /// While the process holds less than this, nothing depends on the exact amount.
+    far_bytes: u64,
+    pub(crate) sockets: SocketGauge,
     /// See [`crate::borrowing`].
     borrowed_bytes: AtomicU64,
     pub(crate) unread: Unread,
@@ -217,31 +216,24 @@ impl MemoryGate {
             disk_bytes: budget.row_bytes + 6 * eighth_bytes,
             large_bytes: eighth_bytes / 2,
             coming_bytes: AtomicU64::new(0),
-            buffered_bytes: Default::default(),
-            kept_buffer_bytes: budget.socket_bytes(),
+            far_bytes: budget.row_bytes + 2 * eighth_bytes,
+            sockets: SocketGauge::new(budget.socket_bytes()),
             borrowed_bytes: AtomicU64::new(0),
             unread: Unread::new(budget.socket_bytes() as usize),
             lines: Default::default(),
         }
     }
 
-    /// Starts a thread that measures the sockets' buffers, which takes too long for the driver.
+    /// Starts a thread that measures the sockets' buffers.
     pub(crate) fn watch_sockets(self: &Arc<Self>) -> std::io::Result<()> {
         let gate = self.clone();
         let watch = move || {
             loop {
-                let SocketMemory { send_bytes, receive_bytes } = embedps_net::socket_memory();
-                gate.buffered_bytes[0].store(send_bytes, Relaxed);
-                gate.buffered_bytes[1].store(receive_bytes, Relaxed);
-                std::thread::sleep(SOCKETS_PERIOD);
+                gate.sockets.watch(gate.held_bytes().map_or(0, |bytes| gate.far_bytes.saturating_sub(bytes)));
+                std::thread::sleep(socket_gauge::PERIOD);
             }
         };
         std::thread::Builder::new().name("sockets".into()).spawn(watch).map(drop)
-    }
-
-    pub(crate) fn socket_memory(&self) -> SocketMemory {
-        let [send_bytes, receive_bytes] = self.buffered_bytes.each_ref().map(|it| it.load(Relaxed));
-        SocketMemory { send_bytes, receive_bytes }
     }
 
     pub(crate) async fn let_in(&self, sender: Sender, length: usize) -> Option<GatePermit<'_>> {
@@ -280,7 +272,7 @@ impl MemoryGate {
         let len = self.statm.as_ref()?.read_at(&mut line, 0).ok()?;
         let mut pages = str::from_utf8(&line[..len]).ok()?.split(' ').skip(1).map(str::parse::<u64>);
         let (resident, of_files) = (pages.next()?.ok()?, pages.next()?.ok()?);
-        let excess_bytes = self.socket_memory().send_bytes.saturating_sub(self.kept_buffer_bytes);
+        let excess_bytes = self.sockets.excess_bytes();
         Some(resident.saturating_sub(of_files) * rustix::param::page_size() as u64 + excess_bytes)
     }
 }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use embedps_net::SocketMemory;
 use embedps_protocol::{ClusterMap, NodeReport};
 
 use crate::watch::Totals;
@@ -20,7 +19,6 @@ pub(crate) struct View {
     pub(crate) line_bytes: usize,
     /// How often a client has been told that its pulls wait there.
     pub(crate) line_notices: u64,
-    pub(crate) sockets: SocketMemory,
     /// Since 1970.
     pub(crate) certificate_expiry_s: Option<u64>,
     pub(crate) are_credentials_rejected: bool,

@@ -77,7 +77,7 @@ pub struct Limits {
     pub slow_memory: Duration,
     /// What an election costs a slow node for each of its clients, who all turn to the new leader.
     pub time_per_client: Duration,
-    /// A busy node syncs its log and sends its frames this often.
+    /// A busy node syncs its log and sends its frames this often, or half as often among a crowd of clients.
     pub turn: Duration,
     /// A turn comes sooner once this much waits in entries.
     pub turn_bytes: usize,

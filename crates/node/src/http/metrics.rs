@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use embedps_net::SocketMemory;
 use embedps_protocol::{Demand, Gauges, Load, NodeReport, Phase, ReplicaReport, ShardId, Trouble};
 use embedps_table::Usage;
 use prometheus_client::metrics::counter::ConstCounter;
@@ -23,7 +24,7 @@ const MAX_PEERS: usize = 8;
 /// The largest this many do.
 const MAX_TABLES: usize = 64;
 
-pub(super) fn text(view: &View, inbox_bytes: usize) -> String {
+pub(super) fn text(view: &View, inbox_bytes: usize, sockets: SocketMemory) -> String {
     let (mut registry, node) = (Registry::with_prefix("embedps"), &view.report);
     register_counters(&mut registry, node);
     register_totals(&mut registry, &view.totals);
@@ -45,7 +46,7 @@ pub(super) fn text(view: &View, inbox_bytes: usize) -> String {
         ("to_peers", view.peer_bytes as f64),
     ];
     registry.register("queue_bytes", "Waiting in each of the node's queues", family("queue", queues));
-    let sockets = [("send", view.sockets.send_bytes as f64), ("receive", view.sockets.receive_bytes as f64)];
+    let sockets = [("send", sockets.send_bytes as f64), ("receive", sockets.receive_bytes as f64)];
     registry.register(
         "socket_bytes",
         "What the kernel holds in the node's sockets",

@@ -149,7 +149,8 @@ async fn ready(State(site): State<Arc<Site>>) -> Result<&'static str, Unhealthy>
 
 async fn metrics(State(site): State<Arc<Site>>) -> Result<impl IntoResponse, Unhealthy> {
     let view = site.view().await?;
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], metrics::text(&view, site.inbox.queued_bytes())))
+    let text = metrics::text(&view, site.inbox.queued_bytes(), site.inbox.gate.sockets.measure());
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))
 }
 
 async fn status(State(site): State<Arc<Site>>, headers: HeaderMap) -> Result<impl IntoResponse, Unhealthy> {

@@ -16,6 +16,8 @@ use crate::Limits;
 const QUEUES_PER_REPLICA: usize = 3;
 /// After this many announcements without a word, a node counts as down.
 const SILENT_ANNOUNCEMENTS: u32 = 4;
+/// Still longer turns save little more, and a freshness proof must outlast four of them.
+const CROWD_TURN_FACTOR: u32 = 2;
 
 pub(crate) struct Env {
     pub(crate) now: Time,
@@ -53,6 +55,14 @@ impl Env {
     /// What an election would cost the node, if it has so many clients that this matters.
     pub(crate) fn crowd_time(&self) -> Option<std::time::Duration> {
         Some(self.limits.time_per_client * self.clients).filter(|time| *time >= self.limits.slow_span)
+    }
+
+    /// How often the node syncs its log and sends its frames while it is busy.
+    ///
+    /// A crowd keeps a node turning at its full rate, and half the turns save it an eighth of its work. Acknowledgements come about
+    /// a usual turn later.
+    pub(crate) fn turn(&self) -> Duration {
+        self.limits.turn * if self.crowd_time().is_some() { CROWD_TURN_FACTOR } else { 1 }
     }
 
     pub(crate) fn new(address: Address, limits: Limits, now: Time) -> Self {

@@ -54,7 +54,7 @@ impl Leader {
         self.majority.confirm(now, index, limits.rate_period);
         self.stopwatch.confirm(now, index, limits);
         let delay = (now - pending.admitted)
-            .saturating_sub(view.sync_time() * SYNCS_PER_ENTRY + limits.turn * TURNS_PER_ENTRY);
+            .saturating_sub(view.sync_time() * SYNCS_PER_ENTRY + view.env.turn() * TURNS_PER_ENTRY);
         congestion.answered(pending.cost_bytes, delay > limits.tick * LATE_TICKS);
         Some((pending.asker, result))
     }

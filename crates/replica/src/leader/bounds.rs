@@ -41,7 +41,7 @@ pub(super) fn pipe_bounds(view: &View) -> PipeBounds {
     PipeBounds {
         working_bytes: view.env.limits.working_push_bytes / sharers,
         max_bytes: half_share(view.env, view.env.limits.flight_bytes.min(log_share_bytes)),
-        travel_time: view.env.limits.turn * (TURNS_PER_ENTRY + 1)
+        travel_time: view.env.turn() * (TURNS_PER_ENTRY + 1)
             + view.sync_time().min(view.env.limits.tick * USUAL_SYNC_TICKS) * SYNCS_PER_ENTRY,
         period: view.env.limits.rate_period,
         excess: view.sync_time().div_duration_f64(view.env.limits.tick * LONG_SYNC_TICKS).max(1.0),

@@ -39,7 +39,7 @@ impl Leader {
     /// For how much longer its oldest entry has been under way than its size and the other voters explain.
     pub(crate) fn unexplained_wait(&self, view: &View, delays: &Delays) -> Option<Duration> {
         let (since, bytes) = self.oldest_entry()?;
-        let usual = time_for_size(bytes) + view.env.limits.turn * TURNS_PER_ENTRY;
+        let usual = time_for_size(bytes) + view.env.turn() * TURNS_PER_ENTRY;
         let explained = view.voters(delays).explained_wait(view.meta.id).saturating_add(usual);
         Some((view.env.now - since).saturating_sub(explained))
     }

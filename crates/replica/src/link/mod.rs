@@ -40,6 +40,7 @@ pub(crate) use self::strain::{BUSY_PERCENT, Reading, STRAINED_PERCENT, Strain};
 pub(crate) use self::turns::Streak;
 use self::turns::Turns;
 use crate::Limits;
+use crate::context::Env;
 
 /// A frame takes no more notes once it holds this much, so that one shard's entry, kept in memory, does
 /// not keep a large buffer of other shards' with it.
@@ -215,8 +216,13 @@ impl Links {
         self.turns.note_push(now, is_alone);
     }
 
+    /// Call it when the number of clients may have changed.
+    pub(crate) fn space_turns(&mut self, env: &Env) {
+        self.turns.set_spacing(env.turn());
+    }
+
     /// For the next moment turns keep to no rate, because somebody waits for a chain of commits.
-    pub(crate) fn rush(&mut self, env: &crate::context::Env) {
+    pub(crate) fn rush(&mut self, env: &Env) {
         self.turns.rush_until(env.now + env.limits.tick);
     }
 

@@ -7,6 +7,8 @@
 //! Waiting merges the pushes of different workers. A *lone* worker's push takes several turns and has nothing to be merged
 //! with, so the rate is then several times higher. That goes by who pushes and not by how much, which all replicas of a shard
 //! see alike. A node that looked busy only because it was catching up would be left behind by the others.
+//!
+//! A node with a crowd of clients has [longer turns](crate::context::Env::turn).
 
 use std::time::Duration;
 
@@ -38,7 +40,10 @@ impl Streak {
 }
 
 pub(crate) struct Turns {
+    /// The usual time between two turns.
     period: Duration,
+    /// The time between two turns at the present rate.
+    spacing: Duration,
     /// When the full burst of turns will be available again.
     whole_at: Time,
     rushed_until: Time,
@@ -53,7 +58,11 @@ pub(crate) struct Turns {
 impl Turns {
     pub(crate) fn new(period: Duration) -> Self {
         let (whole_at, rushed_until, lone_until, company_until) = Default::default();
-        Self { period, whole_at, rushed_until, lone_until, company_until, send_by: None }
+        Self { period, spacing: period, whole_at, rushed_until, lone_until, company_until, send_by: None }
+    }
+
+    pub(crate) fn set_spacing(&mut self, spacing: Duration) {
+        self.spacing = spacing;
     }
 
     pub(crate) fn note_push(&mut self, now: Time, is_alone: bool) {
@@ -70,14 +79,14 @@ impl Turns {
         if now < self.rushed_until {
             return now;
         }
-        now + (self.whole_at - now).saturating_sub(self.period * (CREDIT_TURNS - 1))
+        now + (self.whole_at - now).saturating_sub(self.spacing * (CREDIT_TURNS - 1))
     }
 
     /// A turn that comes before the rate allows it uses up the credit, but leaves no debt.
     pub(crate) fn begin(&mut self, now: Time, awaits_sync: bool) {
         let is_lone = (self.company_until..self.lone_until).contains(&now);
-        let price = if is_lone { self.period / LONE_TURNS } else { self.period };
-        self.whole_at = (self.whole_at.max(now) + price).min(now + self.period * CREDIT_TURNS);
+        let price = if is_lone { self.period / LONE_TURNS } else { self.spacing };
+        self.whole_at = (self.whole_at.max(now) + price).min(now + self.spacing * CREDIT_TURNS);
         // A slow disk must not hold up heartbeats.
         let send_by = if awaits_sync { now + self.period } else { now };
         self.send_by = Some(self.send_by.map_or(send_by, |earlier| earlier.min(send_by)));
@@ -132,6 +141,19 @@ mod tests {
             now
         };
         assert_eq!([500, 900].map(last_turn), [1000, 1315].map(at));
+    }
+
+    #[test]
+    fn longer_turns_keep_their_credit_and_wait_no_longer_for_a_slow_disk() {
+        let (mut turns, mut now) = (Turns::new(PERIOD), at(1000));
+        turns.set_spacing(2 * PERIOD);
+        let times = [(); 6].map(|()| {
+            now = turns.allowed_at(now);
+            turns.begin(now, true);
+            assert!(turns.end_if_due(now + PERIOD));
+            now
+        });
+        assert_eq!(times, [1000, 1000, 1000, 1000, 1030, 1060].map(at));
     }
 
     #[test]

@@ -102,6 +102,7 @@ impl Node {
     /// Likewise, with the number of connections that may push.
     pub fn note_clients(&mut self, clients: u32) {
         self.cx.env.clients = clients;
+        self.cx.links.space_turns(&self.cx.env);
     }
 
     fn measure_delay(&mut self, tick_lateness: Duration) {

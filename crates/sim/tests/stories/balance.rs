@@ -113,7 +113,7 @@ fn a_slow_member_gives_up_its_lead_once_and_gets_it_back_when_it_is_quick() {
     tell(crowd, |world| {
         slow_all(world, 20);
         let [slow, ..] = cast(world);
-        world.slow_down(slow, 50);
+        world.slow_down(slow, 75);
         assert!(world.run_until(ms(40_000), |world| terms_led_by(world, slow).is_empty()));
         world.run_for(ms(5000));
         // The catalog's own lead may leave it too.
@@ -162,7 +162,7 @@ fn a_slow_set_sheds_shards_within_a_minute_and_no_longer_sets_the_pace() {
     tell(two_sets, |world| {
         slow_all(world, 12);
         let usual = saved_within(world, ms(5000));
-        let set = slow_first_set(world, 45);
+        let set = slow_first_set(world, 67);
         world.run_for(ms(15_000));
         let slowed = saved_within(world, ms(5000));
         assert!(
@@ -184,7 +184,7 @@ fn a_slow_set_sheds_shards_within_a_minute_and_no_longer_sets_the_pace() {
 fn no_shard_is_copied_off_a_set_that_is_slow_for_twenty_seconds() {
     tell(two_sets, |world| {
         slow_all(world, 12);
-        slow_first_set(world, 45);
+        slow_first_set(world, 67);
         world.run_for(ms(20_000));
         slow_first_set(world, 12);
         world.run_for(ms(20_000));
@@ -196,8 +196,8 @@ fn no_shard_is_copied_off_a_set_that_is_slow_for_twenty_seconds() {
 #[test]
 fn no_shard_is_copied_among_sets_that_are_overloaded_nearly_alike() {
     tell(two_sets, |world| {
-        slow_all(world, 40);
-        slow_first_set(world, 42);
+        slow_all(world, 60);
+        slow_first_set(world, 63);
         world.run_for(ms(60_000));
         assert!(longest_backlog(world) > ms(500), "the story needs an overload");
         assert_eq!(copies(world), 0);

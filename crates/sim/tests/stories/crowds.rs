@@ -230,7 +230,11 @@ fn saturated_leaders_yield_to_a_partner_whose_line_is_longer() {
         assert!(count(world, YIELDS, |world| world.run_for(ms(20_000))) > 0);
         world.set_disk(behind, DiskHealth::Hung);
         world.run_for(ms(3000));
-        assert_eq!(count(world, YIELDS, |world| world.run_for(ms(5000))), 0);
+        // The line moves again under the next leader.
+        let has_given_way = |world: &World| world.leader(SHARD) != Some(behind);
+        let since = world.now();
+        assert_eq!(count(world, YIELDS, |world| _ = world.run_until(ms(5000), has_given_way)), 0);
+        assert!(world.now() - since > ms(2000), "the story needs a line that stands still");
         world.set_disk(behind, DiskHealth::Sound);
         (0..3).for_each(|node| world.fill_cores(node, 0));
         narrow(world, f64::INFINITY);

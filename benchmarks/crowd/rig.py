@@ -65,6 +65,7 @@ def options_parser(description: str, scenarios: Sequence[str] = SCENARIOS) -> ar
     add("--after", type=int, default=5, help="when the fault begins")
     add("--lasts", type=int, default=20)
     add("--shards", type=int, default=3)
+    add("--grace", type=int, default=60, help="a server that is silent for longer is rebuilt elsewhere")
     add("--rows", type=int, default=150_000)
     add("--log-limit", default="300MiB", help="a member that misses more than this needs a copy")
     add("--packet-us", type=float, default=PACKET_S * 1e6, help="what a packet costs a server")
@@ -129,7 +130,7 @@ class Rig:
     def form(self) -> None:
         options, program = self.options, self.options.servers_program or self.options.program
         for line in (
-            f"init --nodes {self.size} --shards {options.shards}",
+            f"init --nodes {self.size} --shards {options.shards} --grace {options.grace}s",
             f"bench preload --rows {options.rows}",
         ):
             done = subprocess.run(

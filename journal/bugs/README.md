@@ -916,3 +916,5 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5624: `SequentialLR` and `ReduceLROnPlateau` went unseen outside `extra` (W108)](5624-two-schedulers-went-unseen.md)
 - [6400: Before `finalize`, a running follower overwrote training](6400-a-running-follower-overwrote-training.md)
 - [6401: A wrong clock ordered the snapshots of merged series](6401-a-wrong-clock-ordered-merged-series.md)
+- [6051: At the advised fill, an equal node could not replace a lost one (H113)](6051-an-equal-node-could-not-replace-a-lost-one.md)
+- [6052: A reboot beside a lost zone stopped a catalog of five (H114)](6052-a-catalog-of-five-beside-a-lost-zone.md)

@@ -1,5 +1,7 @@
 # 1780: Every shard has a home
 
+> **Partly superseded** by [6050](6050-orphans-stay-with-their-survivors.md). The shards of a set that has lost a node now stay with its survivors.
+
 **Problem.** Only `init` knew of replica sets. The planner moved one replica at a time towards an even load, so a zone's absence turned
 50 sets into 458 for good, with five times the packets. With zones, a node with two replicas gave none away, so doubling moved nothing.
 A plan compared every node with every replica, and took up to 2.6 s at 1,536 nodes and 8,192 shards, which deposed its author.

@@ -171,12 +171,13 @@ Each entry records one design decision: the problem, the options with their numb
 - [0016: A hot shard counts as several](0016-hot-shards.md)
 - [0065: Whole replica sets](0065-whole-replica-sets.md) (partly superseded)
 - [0074: Placement weighs bytes](0074-placement-weighs-bytes.md) (partly superseded)
-- [1780: Every shard has a home](1780-every-shard-has-a-home.md)
+- [1780: Every shard has a home](1780-every-shard-has-a-home.md) (partly superseded)
 - [1781: A zone is waited for, and a repair leaves room](1781-a-zone-is-waited-for.md)
 - [1783: Less work for a slow node](1783-less-work-for-a-slow-node.md) (superseded)
 - [2221: Leads go by spare CPU](2221-leads-by-spare-cpu.md) (superseded)
 - [4602: A tree between the nodes and the catalog](4602-a-tree-to-the-catalog.md)
 - [4603: One command drains a node for its reboot](4603-a-drain-for-a-reboot.md)
+- [6050: The shards of a broken set stay with its survivors](6050-orphans-stay-with-their-survivors.md)
 
 ## Splitting and upgrades
 

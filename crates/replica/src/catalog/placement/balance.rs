@@ -4,11 +4,12 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::layout::Layout;
+use super::orphans;
 use super::search::{MAX_INBOUND_COPIES, is_free};
 
 /// Moves all replicas that are not in the shard's home, together. So a move joins no two sets, even for a while.
 pub(super) fn go_home(layout: &mut Layout, shard: usize) {
-    if layout.is_at_home(shard) || !layout.is_at_rest(shard) {
+    if layout.is_at_home(shard) || !layout.is_at_rest(shard) || orphans::stays(layout, shard) {
         return;
     }
     let (target, mut home) = (&layout.targets[shard], layout.home(shard).to_vec());

@@ -24,10 +24,13 @@ pub(super) fn catalog_replicas(zones: &Zones, nodes: &[usize], replicas: u32, la
 }
 
 /// Whether five replicas get a host each, and outlast the loss of a zone if three would.
+///
+/// A group falls only one voter short. So if a zone has two, a sixth host must be able to take one without giving its own zone a
+/// majority. Otherwise a lost zone would keep a vote, and no other voter would get over a reboot.
 fn can_spread_five(zones: &Zones, nodes: &[usize]) -> bool {
-    let seats = zones.spread(nodes, 5);
+    let seats = zones.spread(nodes, 6);
     let neighbours = |at: usize| zones.neighbours(seats[at], seats[..at].iter().copied());
-    neighbours(4) < SAME_HOST && (neighbours(4) < 2 || neighbours(2) > 0)
+    neighbours(4) < SAME_HOST && (neighbours(4) == 0 || neighbours(5) < 2 || neighbours(2) > 0)
 }
 
 /// Gives the catalog more seats in a cluster that has grown, and goes back to three in one that has become small.

@@ -68,16 +68,16 @@ impl Facts {
             (ours.is_seed, ours.relief) == (theirs.is_seed, theirs.relief)
                 && ours.used_bytes.abs_diff(theirs.used_bytes) <= limit_bytes / NOTICED_PARTS_OF_LIMIT
         };
+        // Only the shards of a slow set wait for another to have time.
+        let is_as_busy = || {
+            let (ours, theirs) = (&self.advice.busy, &other.advice.busy);
+            ours.len() == theirs.len()
+                && ours.values().zip(theirs.values()).all(|(a, b)| a.abs_diff(*b) < NOTICED_BUSY_PERCENT)
+        };
         (&self.stalled, &self.overdue, &self.leaderless, &self.weights)
             == (&other.stalled, &other.overdue, &other.leaderless, &other.weights)
             && self.advice.heirs == other.advice.heirs
-            && self.advice.busy.len() == other.advice.busy.len()
-            && self
-                .advice
-                .busy
-                .values()
-                .zip(other.advice.busy.values())
-                .all(|(a, b)| a.abs_diff(*b) < NOTICED_BUSY_PERCENT)
+            && (is_as_busy() || !self.up.values().any(|it| it.relief.is_share_cut()))
             && self.up.keys().eq(other.up.keys())
             && self.up.iter().zip(other.up.values()).all(is_like)
     }

@@ -16,11 +16,7 @@ const SAMPLE_SHARDS: usize = 60;
 pub(super) fn assign(layout: &Layout, sets: &[Vec<usize>]) -> Vec<usize> {
     let sizes = Vec::from_iter(layout.nodes.iter().map(|node| node.size));
     let mut loads = Loads::new(&layout.zones, &sizes, sets, layout.replicas());
-    let mut set_of = vec![None; sizes.len()];
-    for (number, set) in sets.iter().enumerate() {
-        set.iter().for_each(|node| set_of[*node] = Some(number));
-    }
-    let holders = |shard: usize| layout.targets[shard].iter().filter_map(|node| set_of[*node]);
+    let holders = |shard: usize| layout.targets[shard].iter().filter_map(|node| layout.set_numbers[*node]);
     let overlap = |shard: usize, set: usize| holders(shard).filter(|it| *it == set).count();
 
     let mut shards = Vec::from_iter(0..layout.catalog());

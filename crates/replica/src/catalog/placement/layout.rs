@@ -86,6 +86,11 @@ impl Node<'_> {
         room::level(self.replicas + weight, weight, self.size)
     }
 
+    /// What its shards would take with so much more, for its size.
+    fn fill_with(&self, bytes: u64) -> f64 {
+        (self.placed_bytes + u128::from(bytes)) as f64 / self.memory_size as f64
+    }
+
     fn held_bytes(&self, shard: usize) -> Option<u64> {
         let at = self.held.binary_search_by_key(&shard, |(shard, _)| shard.0 as usize).ok()?;
         Some(self.held[at].1)
@@ -116,9 +121,13 @@ pub(super) struct Layout<'a> {
     pub(super) zones: Zones,
     /// As many active nodes as a group can have, spread as well as can be. Those that are full or down count too.
     pub(super) best_spread: Vec<usize>,
+    /// The greatest [fill](Node::fill_with) of a usable node, before this plan.
+    most_fill: f64,
     pub(super) groups: Vec<Group>,
     pub(super) targets: Vec<Vec<usize>>,
     pub(super) sets: Vec<Vec<usize>>,
+    /// By node. Only active nodes have one.
+    pub(super) set_numbers: Vec<Option<usize>>,
     /// The set of each shard, unless the nodes are too few for any.
     pub(super) homes: Vec<usize>,
 }
@@ -253,6 +262,8 @@ impl<'a> Layout<'a> {
             (0..nodes.len()).filter(|it| nodes[*it].state == NodeState::Active && !nodes[*it].stalled);
         let best_spread =
             zones.spread(&Vec::from_iter(active), targets.iter().map(Vec::len).max().unwrap_or(0));
+        let most_fill =
+            nodes.iter().filter(|it| it.is_usable()).map(|it| it.fill_with(0)).fold(0.0, f64::max);
         let mut layout = Self {
             map,
             facts,
@@ -260,9 +271,11 @@ impl<'a> Layout<'a> {
             nodes,
             zones,
             best_spread,
+            most_fill,
             groups,
             targets,
             sets: Vec::new(),
+            set_numbers: Vec::new(),
             homes: Vec::new(),
         };
         layout.keep_room_for_children();
@@ -318,6 +331,20 @@ impl<'a> Layout<'a> {
 
     pub(super) fn usable_nodes(&self) -> Vec<usize> {
         (0..self.nodes.len()).filter(|node| self.nodes[*node].is_usable()).collect()
+    }
+
+    /// Divides the active nodes into these sets.
+    pub(super) fn form_sets(&mut self, sets: Vec<Vec<usize>>) {
+        self.set_numbers = vec![None; self.nodes.len()];
+        for (number, set) in sets.iter().enumerate() {
+            set.iter().for_each(|node| self.set_numbers[*node] = Some(number));
+        }
+        self.sets = sets;
+    }
+
+    /// The nodes of this node's set, if it has one.
+    pub(super) fn set_of(&self, node: usize) -> &[usize] {
+        self.set_numbers[node].map_or(&[], |set| &self.sets[set])
     }
 
     /// The nodes of the set that should hold the group. The catalog has none.
@@ -377,7 +404,7 @@ impl<'a> Layout<'a> {
         group == self.catalog() || node.held_bytes(group).is_some() || node.room.keeps_writers()
     }
 
-    /// How busy the node would be if it held shards of this weight in all. It is known only while some node's share is cut.
+    /// How busy the node would be if it held shards of this weight in all.
     pub(super) fn busy_percent_with(&self, node: usize, weight: usize) -> Option<usize> {
         let held = self.nodes[node].held.iter().filter(|(shard, _)| (shard.0 as usize) < self.catalog());
         let held_weight: usize = held.map(|(shard, _)| self.weight(shard.0 as usize)).sum();
@@ -395,11 +422,19 @@ impl<'a> Layout<'a> {
         let bytes = if self.targets[group].contains(&node) { 0 } else { self.groups[group].bytes };
         let (it, partners) =
             (&self.nodes[node], self.staying(group, Some(node)).map(|other| &self.nodes[other]));
-        let share =
-            |node: &Node, bytes| (node.placed_bytes + u128::from(bytes)) as f64 / node.memory_size as f64;
-        let least = partners.filter(|other| other.is_usable()).map(|other| share(other, 0)).reduce(f64::min);
+        let least =
+            partners.filter(|other| other.is_usable()).map(|other| other.fill_with(0)).reduce(f64::min);
         it.room.peak_bytes.saturating_add(bytes) < it.room.limit_bytes
-            && Some(share(it, bytes.saturating_add(it.room.leaving_bytes))) <= least
+            && Some(it.fill_with(bytes.saturating_add(it.room.leaving_bytes))) <= least
+    }
+
+    /// Whether the group fits on the node, and leaves it about as full as the fullest. Every step touches every shard, so that one
+    /// would stop the rows as soon. Nodes with equal shares differ a little, and a margin of half the replica never adds up to one.
+    pub(super) fn is_like_fullest(&self, group: usize, node: usize) -> bool {
+        let it = &self.nodes[node];
+        self.fits(group, node, room::MOST_PERCENT)
+            && it.fill_with((self.groups[group].bytes / 2).saturating_add(it.room.leaving_bytes))
+                < self.most_fill
     }
 
     /// Whether the group has yet to reach its target.
@@ -493,7 +528,7 @@ impl<'a> Layout<'a> {
         changes.collect()
     }
 
-    fn staying(&self, group: usize, leaving: Option<usize>) -> impl Iterator<Item = usize> {
+    pub(super) fn staying(&self, group: usize, leaving: Option<usize>) -> impl Iterator<Item = usize> {
         self.targets[group].iter().copied().filter(move |node| Some(*node) != leaving)
     }
 }

@@ -1,9 +1,9 @@
 //! Decides which nodes should hold each group, and which of them should lead it.
 //!
 //! The nodes are divided into replica sets ([`sets`]), each shard is given one as its home ([`homes`]), and every move
-//! aims there ([`plan`]). All this follows from the map and from what the nodes announce, so a new leader of the catalog
-//! carries on where the last one left off. It only sets targets. Each group moves itself, by its own log, so no decision
-//! here can lose data.
+//! aims there ([`plan`]), unless the shard's set has lost a node ([`orphans`]). All this follows from the map and from what the
+//! nodes announce, so a new leader of the catalog carries on where the last one left off. It only sets targets. Each group
+//! moves itself, by its own log, so no decision here can lose data.
 
 mod balance;
 mod catalog_size;
@@ -15,6 +15,7 @@ mod homes;
 mod initial;
 mod layout;
 mod leaders;
+mod orphans;
 mod plan;
 mod planner;
 mod pricing;

@@ -79,7 +79,8 @@ impl Planner {
             self.sets = sets::form(&members.1, &members.2, &cliques(&layout, &active), layout.replicas());
             self.members = members;
         }
-        layout.sets = self.sets.iter().map(|set| set.iter().map(|rank| active[*rank]).collect()).collect();
+        layout
+            .form_sets(self.sets.iter().map(|set| set.iter().map(|rank| active[*rank]).collect()).collect());
         if !layout.sets.is_empty() {
             layout.homes = homes::assign(&layout, &layout.sets);
         }

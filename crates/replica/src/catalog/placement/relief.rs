@@ -68,7 +68,7 @@ const SETBACK: u32 = 3;
 pub(crate) struct Advice {
     /// The shards whose leads should pass on, and to whom.
     pub(super) heirs: BTreeMap<ShardId, Address>,
-    /// In percent, and 100 for a node that is behind or has given up leads. It is empty while no share is cut, so that it calls for no plans.
+    /// In percent, and 100 for a node that is behind or has given up leads.
     pub(super) busy: BTreeMap<Address, u8>,
 }
 
@@ -159,12 +159,9 @@ impl Balancer {
             self.cases.insert(address.clone(), case);
             changes.extend((relief != before).then_some((address, relief)));
         }
-        if readings.nodes.iter().any(|it| it.said.relief.is_share_cut()) || !changes.is_empty() {
-            let usage =
-                |it: &Reading| if it.said.relief.has_leads_by_cost() { 1.0 } else { it.record.usage() };
-            let busy = readings.nodes.iter().map(|it| (it.address.clone(), (100.0 * usage(it)) as u8));
-            self.advice.busy = busy.collect();
-        }
+        let usage = |it: &Reading| if it.said.relief.has_leads_by_cost() { 1.0 } else { it.record.usage() };
+        let busy = readings.nodes.iter().map(|it| (it.address.clone(), (100.0 * usage(it)) as u8));
+        self.advice.busy = busy.collect();
         changes
     }
 

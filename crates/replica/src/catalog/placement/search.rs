@@ -1,9 +1,10 @@
-//! Finds a node for one replica: in the shard's home if it can, and else among all nodes.
+//! Finds a node for one replica: in the shard's home if it can, and else, or for an [orphan](orphans), among all nodes.
 //!
 //! A plan must not hold up its node's other work. So it searches all nodes only so often, and the groups that are left
 //! take turns in the next plans.
 
 use super::layout::Layout;
+use super::orphans;
 use super::zones::SAME_HOST;
 
 /// How many shards are copied to one node at a time. More would only slow each, and the node's own work.
@@ -61,7 +62,8 @@ impl Search {
             Vec::from_iter(near.filter(may_join).filter(|it| Some(neighbours(it)) <= fewest));
         let is_cramped = |node: &usize| layout.is_cramped(group, *node);
         let crowds_writers = |node: &usize| !layout.keeps_writers(group, *node);
-        if candidates.iter().all(|node| is_cramped(node) || crowds_writers(node)) {
+        let borrows = leaving.is_some_and(|it| orphans::may_borrow(layout, group, it));
+        if borrows || candidates.iter().all(|node| is_cramped(node) || crowds_writers(node)) {
             if self.searches_left == 0 && group % self.turns != self.turn {
                 self.has_put_off = true;
                 return Found::NotYet;
@@ -72,7 +74,10 @@ impl Search {
         let flaws = |node: &usize| (neighbours(node), is_cramped(node), crowds_writers(node));
         let Some(fewest) = candidates.iter().map(flaws).min() else { return Found::Nowhere };
         let best = candidates.into_iter().filter(|it| flaws(it) == fewest && is_free(layout, group, *it));
-        let cost = |node: &usize| (layout.needs_copy(group, *node), layout.cost(group, *node));
+        let cost = |node: &usize| {
+            let reluctance = borrows.then(|| orphans::reluctance(layout, *node));
+            (layout.needs_copy(group, *node), layout.cost(group, *node), reluctance)
+        };
         best.min_by_key(cost).map_or(Found::NotYet, Found::Node)
     }
 }
@@ -90,7 +95,8 @@ pub(super) fn may_join(
     layout.nodes[node].is_usable()
         && !layout.targets[group].contains(&node)
         && !layout.groups[group].stalled.contains(&node)
-        && (layout.fits(group, node, percent) || (is_repair && layout.is_like_partners(group, node)))
+        && (layout.fits(group, node, percent)
+            || (is_repair && (layout.is_like_partners(group, node) || layout.is_like_fullest(group, node))))
         && (is_repair || layout.keeps_writers(group, node))
         && layout.neighbours(group, leaving, node) < SAME_HOST
         && leaving.is_none_or(|leaving| !layout.crowds_needlessly(group, leaving, node))

@@ -34,6 +34,17 @@ fn five_replicas_give_no_zone_or_host_more_power_than_three() {
 }
 
 #[test]
+fn a_zone_gets_two_of_five_replicas_only_if_one_could_be_rebuilt_without_it() {
+    let seats = ["aabbc", "aaabbbc", "aabcd", "aabbcc", "aabbcd", "abcde"].map(|hosts| {
+        let node = |nth: usize| (format!("h{}:{nth}", nth / 3).as_str().into(), info(&hosts[nth / 3..][..1]));
+        let mut cluster = Cluster::of((0..3 * hosts.len()).map(node).collect(), 9, 3);
+        cluster.settle();
+        seats(&cluster)
+    });
+    assert_eq!(seats, [3, 3, 3, 5, 5, 5]);
+}
+
+#[test]
 fn a_catalog_that_has_grown_to_five_leaves_the_seeds() {
     let mut cluster = Cluster::new(&[""; 3], 15, 3);
     (0..12).for_each(|_| cluster.add(""));

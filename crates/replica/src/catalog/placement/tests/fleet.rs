@@ -10,6 +10,17 @@ impl Cluster {
         BTreeSet::from_iter(self.map.shards.iter().map(voters)).len()
     }
 
+    /// The same, where shards that share two nodes count as one. So a set that has lost a node may borrow from several.
+    fn sets_with_orphans(&self) -> usize {
+        let mut sets = Vec::<BTreeSet<&Address>>::new();
+        for nodes in self.map.shards.iter().map(voters) {
+            if sets.iter().all(|it| it.intersection(&nodes).count() < 2) {
+                sets.push(nodes);
+            }
+        }
+        sets.len()
+    }
+
     /// Comes to rest within a tenth of the fewest sets that give every node a share, even under a new leader of the
     /// catalog. Returns the copies that it took.
     #[track_caller]
@@ -17,7 +28,9 @@ impl Cluster {
         self.settle();
         self.assert_spread();
         let fewest = self.replicas().len().div_ceil(3);
-        assert!(self.sets() * 10 <= fewest * 11, "{} sets where {fewest} would do", self.sets());
+        let sets =
+            if self.replicas().len().is_multiple_of(3) { self.sets() } else { self.sets_with_orphans() };
+        assert!(sets * 10 <= fewest * 11, "{sets} sets where {fewest} would do");
         assert!(!self.replicas().contains(&0), "a node is not used");
         self.planner = Planner::default();
         assert!(!self.plan(), "a new leader moves replicas");
@@ -121,6 +134,31 @@ fn the_sets_are_whole_after_each_loss_and_replacement() {
             }
             assert_eq!(cluster.sets(), 50);
         }
+    }
+}
+
+#[test]
+fn among_513_nodes_each_lost_replica_is_copied_once_and_at_once_to_the_least_busy_sets() {
+    for zones in [ZONES, [""; 3]] {
+        let mut cluster = Cluster::new(&zones.repeat(171), 513, 3);
+        let set = |shard: usize| cluster.map.shards[shard].target.clone();
+        let (lost, idle, seeds) = (set(300), [90, 210, 420].map(set).concat(), set(30));
+        cluster.seeds.insert(seeds[0].clone());
+        let serving = [seeds, cluster.map.catalog.target.clone()].concat();
+        let busy = |node| match (serving.contains(node), idle.contains(node)) {
+            (true, _) => 10,
+            (_, true) => 50,
+            _ => 70,
+        };
+        cluster.advice.busy = cluster.map.nodes.keys().map(|node| (node.clone(), busy(node))).collect();
+        let (victim, before) = ((0..513).find(|it| address(*it) == lost[0]).unwrap(), cluster.places());
+        cluster.set(victim, NodeState::Dead, false);
+        cluster.plan();
+        let takers = BTreeSet::from_iter(cluster.places().difference(&before).map(|(_, node)| node.clone()));
+        assert!(takers.len() == 3 && takers.iter().all(|node| idle.contains(node)), "{takers:?}");
+        assert_eq!(cluster.mend(), 3);
+        cluster.add(zones[victim % 3]);
+        assert_eq!((cluster.mend(), cluster.sets()), (3, 171));
     }
 }
 

@@ -40,6 +40,8 @@ struct Cluster {
     copies: usize,
     weights: Weights,
     shard_bytes: u64,
+    /// What each shard takes beyond that.
+    extra_bytes: fn(ShardId) -> u64,
     planner: Planner,
     seeds: BTreeSet<Address>,
     reliefs: BTreeMap<Address, peer::Relief>,
@@ -82,6 +84,7 @@ impl Cluster {
             copies: 0,
             weights: Weights::default(),
             shard_bytes: 0,
+            extra_bytes: |_| 0,
             planner: Planner::default(),
             seeds: BTreeSet::new(),
             reliefs: BTreeMap::new(),
@@ -95,8 +98,9 @@ impl Cluster {
         for (shard, placement) in self.map.placements().filter(|(shard, _)| *shard != ShardId::CATALOG) {
             for node in voters(placement) {
                 if let Some(usage) = up.get_mut(node) {
-                    usage.used_bytes += self.shard_bytes;
-                    usage.sizes.push((shard, self.shard_bytes));
+                    let bytes = self.shard_bytes + (self.extra_bytes)(shard);
+                    usage.used_bytes += bytes;
+                    usage.sizes.push((shard, bytes));
                 }
             }
         }
@@ -453,14 +457,13 @@ fn nodes_start_with_shares_by_their_memory_and_in_whole_sets() {
 
 #[test]
 fn a_node_that_comes_for_a_dead_one_makes_its_set_whole_again() {
-    // The repair and the refill take 24 copies. The others keep the sets whole in between.
-    for (zones, copies) in [([""; 3], 46), (["a", "b", "c"], 80)] {
+    for zones in [[""; 3], ["a", "b", "c"]] {
         let mut cluster = Cluster::new(&zones.repeat(8), 96, 3);
         cluster.set(6, NodeState::Dead, false);
         cluster.settle();
         cluster.add(zones[0]);
         cluster.settle();
-        assert_eq!((cluster.most_partners(), cluster.copies), (2, copies), "{zones:?}");
+        assert_eq!((cluster.most_partners(), cluster.copies), (2, 2 * 12), "{zones:?}");
     }
 }
 
@@ -512,6 +515,23 @@ fn a_nearly_full_cluster_repairs_itself_on_a_node_of_the_same_size_and_a_full_on
         cluster.set(0, NodeState::Dead, false);
         cluster.settle();
         assert_eq!(cluster.replicas() == [6; 3], is_whole, "with {shard_bytes} bytes a shard");
+    }
+}
+
+#[test]
+fn an_equal_node_replaces_any_lost_one_at_the_advised_fill_though_shards_differ_a_little() {
+    for (nodes, shards) in [(4, 16), (5, 20), (5, 16)] {
+        for victim in 0..nodes {
+            let mut cluster = Cluster::with_limits(&vec![1_000_000; nodes], shards);
+            cluster.shard_bytes = 840_000 / *cluster.replicas().iter().max().unwrap() as u64;
+            cluster.extra_bytes = |shard| u64::from(shard.0 * 37 % 100);
+            cluster.set(victim, NodeState::Dead, false);
+            cluster.settle();
+            cluster.add("");
+            cluster.set_limit(nodes, 1_000_000);
+            cluster.settle();
+            assert_eq!(cluster.replicas().iter().sum::<usize>(), 3 * shards as usize, "{victim} of {nodes}");
+        }
     }
 }
 

@@ -2,8 +2,6 @@
 
 from itertools import count as numbers
 
-import pytest
-
 from cluster import PATIENCE_S, Node, StartCluster
 from tallies import connected, count, error_of
 from waiting import elapse
@@ -41,12 +39,6 @@ def reboot_beside_a_lost_zone(start_cluster: StartCluster, disks: int) -> None:
         assert error is None, f"two zones are up with their disks: {cluster.status()['problems'][0]}"
 
 
-@pytest.mark.open_bug("With five replicas, a reboot beside a lost zone can need `recover`", always=False)
 def test_the_catalog_of_15_nodes_outlasts_a_reboot_beside_a_lost_zone(start_cluster: StartCluster) -> None:
-    """The catalog has five replicas, and the lost zone has two of them."""
+    """Of five replicas the lost zone would have two, and no host would be left to take one."""
     reboot_beside_a_lost_zone(start_cluster, disks=3)
-
-
-def test_control_the_catalog_of_10_nodes_does(start_cluster: StartCluster) -> None:
-    """On the same hosts with fewer disks, the catalog has three replicas."""
-    reboot_beside_a_lost_zone(start_cluster, disks=2)

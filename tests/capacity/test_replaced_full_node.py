@@ -3,7 +3,6 @@
 import time
 
 import numpy as np
-import pytest
 
 from cluster import StartCluster
 from waiting import elapse
@@ -36,11 +35,6 @@ def replace_a_node(start_cluster: StartCluster, share: float) -> None:
         elapse(0.5, "a pace")
 
 
-@pytest.mark.open_bug("At the advised fill, an equal new node may not replace a lost one", always=False)
 def test_an_equal_node_replaces_a_lost_one_at_the_advised_fill(start_cluster: StartCluster) -> None:
     """Rows fill about 84% of their room."""
     replace_a_node(start_cluster, 0.835)
-
-
-def test_control_an_equal_node_replaces_a_lost_one_below_80_percent(start_cluster: StartCluster) -> None:
-    replace_a_node(start_cluster, 0.76)

@@ -471,6 +471,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5507: A signal's handler hung on the prefetch that it had interrupted](5507-a-signals-handler-hung-on-a-prefetch.md)
 - [5613: In a crowd, a push stayed at a second leader that hung](5613-a-push-stayed-at-a-second-leader.md)
 - [5616: Open: one message that takes over 30 s fails a call without a timeout](5616-a-long-message-shows-no-progress.md)
+- [6309: An `_exit` that was imported before the client connected lost pushes (K10)](6309-an-exit-that-was-imported-early.md)
 
 ## Changes to tables
 
@@ -689,6 +690,14 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5152: A dropped table of offsets took the rows back even after a save](5152-dropped-offsets-outlived-a-save.md)
 - [5803: Rows that were frozen after the forward pass got that gradient](5803-rows-frozen-after-the-forward-pass.md)
 - [5804: From 1,024 IDs on, a NaN weight of padding made the bag NaN](5804-padding-was-multiplied-by-its-weight.md)
+- [6300: Open: new writers take the rows back after a step that was complete](6300-a-complete-step-went-back.md)
+- [6301: After a crash of a job of 0.5.0, a lagging table passed for a rare one](6301-a-lagging-table-passed-for-rare.md)
+- [6302: Rows that were trained without writers passed for initial values](6302-trained-rows-passed-for-initial-values.md)
+- [6303: A fork without writers counted the optimizer's steps](6303-a-fork-counted-steps.md)
+- [6304: A writer that was forgotten in a job's first steps repeated them](6304-a-writer-forgotten-at-once.md)
+- [6305: A table that a job of 0.5.0 had unfrozen got its batches twice](6305-an-unfrozen-table-of-0-5-0.md)
+- [6306: `resume` raised after a kill if ranks had drifted 512 steps apart](6306-ranks-that-had-drifted-apart.md)
+- [6307: `plain=True` refused a momentum that is a constant in the code](6307-a-momentum-in-the-code.md)
 
 ## Snapshots, restores and imports
 
@@ -841,6 +850,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5820: On Ray, a returned machine waited for two workers to start before it got its node](5820-ray-started-two-workers-for-a-returned-machine.md)
 - [5821: An actor's call could still return although its push was not saved](5821-an-actors-call-returned-without-its-pushes.md)
 - [5822: A cursor misses another table under a name of two renames ago](5822-a-cursor-misses-a-name-that-was-two-renames-ago.md)
+- [6308: A call of an actor returned although its thread's pushes were not saved](6308-a-thread-of-an-actor-lost-its-pushes.md)
 
 ## Tests and the simulator
 

@@ -9,6 +9,7 @@ from threading import Thread
 from embedps import _native
 
 _callers: MutableMapping[Thread, _native.Caller] = weakref.WeakKeyDictionary()
+_uses: MutableMapping[Thread, int] = weakref.WeakKeyDictionary()
 _this_thread = threading.local()
 
 
@@ -19,12 +20,14 @@ def threads() -> Collection[Thread]:
 
 def current() -> list[_native.Caller]:
     """The native module asks this at each push and flush."""
+    thread = threading.current_thread()
+    _uses[thread] = uses(thread) + 1
     return [_callers.setdefault(thread, _native.Caller()) for thread in threads()]
 
 
-def living() -> set[Thread]:
-    """The threads that have used a client, and still run."""
-    return {thread for thread in list(_callers) if thread.is_alive()}
+def uses(thread: Thread) -> int:
+    """How often it has asked for its failures, as each push, pull and flush does."""
+    return _uses.get(thread, 0)
 
 
 @contextmanager

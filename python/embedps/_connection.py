@@ -240,39 +240,24 @@ def _flush_all_unattended() -> None:
             _exit_code.fail(_exit_code.lost(error))
 
 
-def _outage_of_pushes(connection: Connection) -> ShardUnavailable | None:
-    """Waits for the pushes so far, and raises none of their failures."""
-    left = connection.background.wait_for_push(DEFAULT_TIMEOUT_S)
-    try:
-        connection.native.settle(left or 0.0)
-    except ShardUnavailable as error:
-        return error
-    return None
-
-
-def _settle_call(may_go_on: bool) -> list[str]:
-    """Returns why an actor's call must fail. Its process keeps the unanswered pushes.
-
-    Args:
-        may_go_on: A thread may be training beside the calls. Outages and its failures are left to it.
-    """
-    failures: list[str] = []
+def _settle_call() -> tuple[list[str], list[str]]:
+    """Returns the failures that nobody has seen, and the outages. The process keeps the unanswered pushes."""
+    failures, outages = [], []
     for connection in _open_here():
         try:
-            if (error := _outage_of_pushes(connection)) is not None:
-                message = f"pushes are still unsaved, and are lost if this process ends: {error}"
-                (_exit_code.warn if may_go_on else failures.append)(message)
-            elif may_go_on:
-                connection.raise_late()
+            connection.native.dismiss_seen()
+            connection.flush(DEFAULT_TIMEOUT_S)
+        except Exception as error:
+            if isinstance(error, ShardUnavailable) and not isinstance(error, PushError):
+                outages.append(f"pushes are still unsaved, and are lost if this process ends: {error}")
             else:
-                connection.native.dismiss_seen()
-                connection.flush(DEFAULT_TIMEOUT_S)
-        except Exception as failure:
-            failures.append(_exit_code.lost(failure))
-    return failures
+                failures.append(_exit_code.lost(error))
+    return failures, outages
 
 
 def settle_all() -> None:
     """Waits for the pushes of this process's clients. Those that fail are reported as usual."""
     for connection in _open_here():
-        _outage_of_pushes(connection)
+        left = connection.background.wait_for_push(DEFAULT_TIMEOUT_S)
+        with suppress(ShardUnavailable):
+            connection.native.settle(left or 0.0)

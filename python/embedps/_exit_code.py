@@ -7,6 +7,7 @@ import sys
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
+from types import ModuleType
 from typing import NoReturn
 
 from embedps import _ending, _native
@@ -71,4 +72,8 @@ def cover_os_exit() -> None:
 
     # So that it is pickled as the function that it replaces.
     close_and_leave.__module__, close_and_leave.__qualname__ = "os", "_exit"
+    # Also where it has been imported already, as by `from os import _exit`. Looking must load no lazy module.
+    for module in [it for it in list(sys.modules.values()) if issubclass(type(it), ModuleType)]:
+        names = object.__getattribute__(module, "__dict__")
+        names.update({name: close_and_leave for name, it in names.copy().items() if it is leave})
     os._exit = close_and_leave

@@ -3,6 +3,7 @@
 import math
 import warnings
 import weakref
+from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any
@@ -10,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from embedps import _daemons, _native
+from embedps import _daemons, _native, _ray_tasks
 from embedps._alterations import plan_alteration
 from embedps._arguments import (
     AVAILABLE_TIMEOUT_S,
@@ -48,6 +49,14 @@ if TYPE_CHECKING:
 # What `load` sends in one call.
 LOAD_CHUNK_BYTES = 4 << 20
 HUGE_GRADIENT = _native.HUGE_GRADIENT
+
+# By each table's cluster and origin.
+_assigned = Counter[tuple[str, int]]()
+
+
+def assigned_rows(table: "Table") -> int:
+    """How many this process has loaded or assigned, through any client."""
+    return _assigned[table._connection.cluster, table._native.origin]
 
 
 class Table:
@@ -300,7 +309,9 @@ class Table:
         rows = as_gradients(rows, len(ids), self.dim, "rows")
         if state is not None:
             rows = np.hstack([rows, as_gradients(state, len(ids), self._native.state_floats, "state")])
-        return self._edit(ids, rows, batch, timeout)
+        handle = self._edit(ids, rows, batch, timeout)
+        _assigned[self._connection.cluster, self._native.origin] += len(ids)
+        return handle
 
     def delete(
         self, ids: ArrayLike, timeout: Timeout = DEFAULT_TIMEOUT_S, *, batch: int | None = None
@@ -519,6 +530,7 @@ def _handle_of(connection: Connection, ack: _native.Ack, left: Callable[[], Time
         connection.native.await_push(ack, left())
         ack.check()
 
+    _ray_tasks.note_push()
     _daemons.confirm(wait)
     return Handle(connection, ack, lambda: None)
 

@@ -11,6 +11,7 @@ from test_processes import finish, pushes_saved, start_worker
 # Its one push is under way, and its node stays paused until `resume`.
 STUCK = """
 import os, signal, sys, threading, time, numpy as np, embedps
+from os import _exit as imported_early
 client = embedps.connect()
 table, node = client.table("t", dim=1), int(sys.argv[1])
 table.push([7], np.ones((1, 1), np.float32)).result()
@@ -45,6 +46,7 @@ signal.signal(signal.SIGTERM, leave)
 soon(resume)
 """
 ENDINGS = {
+    "by a name that was imported early": "imported_early(0)",
     "twice, by a thread": "soon(leave); leave()",
     "twice, by a signal": "soon(interrupt); leave()",
     "by a thread in a normal exit": "soon(leave)",

@@ -1,7 +1,6 @@
 """Where `Checkpoints` lacks a fact that it would need."""
 
 from contextlib import suppress
-from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -14,51 +13,24 @@ pytest.importorskip("torch")
 from torch import nn
 
 from embedps.torch import save
-from embedps.torch._checkpoints.history import History
 from test_torch_changing_models import train_with_warm_up
+from test_torch_checkpoint_teams import Holder
+from test_torch_checkpoint_teams import life as life_with
 from test_torch_resumes import life  # noqa: F401
 from torch_loops import IDS, pushing, sums
 
 # ruff: noqa: F811
 
 
-@pytest.mark.open_bug("Rows that were trained without writers pass for initial values")
-def test_rows_of_a_job_without_writers_or_a_folder_must_be_adopted(life):
-    with life(None) as job:
-        job.train(0, 2)
-    with life(None) as job, suppress(embedps.SnapshotError):
-        assert job.checkpoints.resume() == 2
-
-
-@pytest.mark.open_bug("A fork without writers can get the wrong step")
-def test_a_fork_knows_that_the_loop_has_skipped_numbers(life, tmp_path):
-    with life(None) as job, suppress(embedps.SnapshotError):
-        job.train(job.checkpoints.resume(), 1)
-        job.train(5, 6)
-        assert job.checkpoints.fork("skips.", tmp_path / "fork") == 6
-
-
-@pytest.mark.open_bug("A writer that is forgotten in a job's first steps repeats them")
-def test_a_writer_that_is_forgotten_at_once_is_noticed(life, client, name):
-    with life() as job:
+@pytest.mark.open_bug(
+    "With a plain train token, a writer that is forgotten in a job's first steps repeats them"
+)
+def test_a_writer_that_is_forgotten_at_once_is_noticed(cluster, client, name, tmp_path):
+    with life_with(Holder(cluster, ""), name, name, tmp_path) as job:
         job.train(job.checkpoints.resume(), 3)
     client.forget_writer(name)
-    with life() as job, suppress(embedps.SnapshotError):
+    with life_with(Holder(cluster, ""), name, name, tmp_path) as job, suppress(embedps.SnapshotError):
         assert job.checkpoints.resume() == 3
-
-
-@pytest.mark.open_bug("After a crash of a job of 0.5.0, a table can miss its last batches")
-def test_a_table_that_lags_by_one_large_step_is_not_taken_for_a_rare_one(life, tmp_path):
-    with life() as job:
-        job.train(job.checkpoints.resume(), 1)
-        job.stall()
-        job.train(100, 101, keys="a")
-        job.train(200, 201, keys="a")
-    # As the last run of such a folder is.
-    record = (history := History(tmp_path, PATIENCE_S)).read()
-    history.write(replace(record, runs=[replace(it, is_level=False) for it in record.runs]))
-    with life() as job, suppress(embedps.SnapshotError):
-        assert job.checkpoints.resume() <= 100
 
 
 @pytest.mark.open_bug("A kill after a step that left a table out can take the rows back")

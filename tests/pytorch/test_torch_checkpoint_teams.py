@@ -63,3 +63,14 @@ def test_a_jobs_own_names_are_outside_the_team_that_is_named_like_its_table(clus
     with life(Holder(cluster, None), name, name, tmp_path) as job:
         job.checkpoints.offsets(job.checkpoints.resume(), {0: range(9)})
         assert not [it for it in [*job.client.tables(), *job.client.writers()] if it.startswith(f"{name}a.")]
+
+
+def test_a_forgotten_writer_is_noticed_although_its_token_stores_no_position_of_0(
+    cluster, client, name, tmp_path
+):
+    with life(Holder(cluster, ""), name, name, tmp_path) as job:
+        job.train(job.checkpoints.resume(), 40)
+    client.forget_writer(name)
+    refusal = pytest.raises(embedps.SnapshotError, match="lost their positions")
+    with life(Holder(cluster, ""), name, name, tmp_path) as job, refusal:
+        job.checkpoints.resume()

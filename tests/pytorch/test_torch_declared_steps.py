@@ -34,6 +34,9 @@ CLIPS: dict[str, Callable[[Any], Any]] = {
     "a product after the decay": lambda p: p.sub_(0.2 * p.grad.add(p, alpha=0.1)),
     "a product in a momentum": lambda p: torch.zeros_like(p).lerp_(p.grad / 1024, 0.1),
     "a product by alpha": lambda p: p.add_(p.grad, alpha=-0.2),
+    "a product beside a decay": lambda p: p.mul_(0.8).add_(p.grad, alpha=-0.2),
+    "a product beside another momentum": lambda p: torch.zeros_like(p).mul_(0.9).add_(p.grad * 0.2),
+    "a product beside other state": lambda p: (torch.zeros_like(p).mul_(0.8), p.sub_(p.grad * 0.2)),
     "many products": lambda p: torch._foreach_mul([p, p.grad], [1.0, 0.2]),
     "many at once": lambda p: torch._foreach_clamp_max_([p.grad], 1.0),
     "a skip": lambda p: p.grad.abs().max() > 1 or p.sub_(p.grad),
@@ -59,23 +62,35 @@ def lion(parameter: Any, state: Any, group: Any) -> None:
     parameter.add_(state["mean"].sign(), alpha=-0.1)
 
 
-def test_a_momentum_in_the_code_is_refused_until_the_group_has_it(counter: Embedding) -> None:
-    """Nothing else tells it from a loss scale."""
-    optimizer = attach(Custom(counter.parameters(), lambda p, state, _: lion(p, state, {})), plain=True)
-    with pytest.raises(RuntimeError, match="keep that in the group"):
-        train(optimizer, counter, 1)
-    optimizer.zero_grad()
-    optimizer.param_groups[0]["betas"] = 0.9, 0.99
-    train(optimizer, counter, 1)
-    assert row(counter) == -5
+def mean(state: Any, parameter: Any) -> Any:
+    return state.setdefault("mean", torch.zeros(parameter.shape))
 
 
-@pytest.mark.open_bug("`attach(plain=True)` refuses an optimizer whose momentum is a constant in its code")
-def test_a_momentum_in_the_code_is_not_for_the_rows(counter: Embedding) -> None:
-    optimizer = attach(Custom(counter.parameters(), lambda p, state, _: lion(p, state, {})), plain=True)
-    with suppress(RuntimeError):
-        train(optimizer, counter, 1)
-    assert row(counter) == -5
+CONSTANTS: dict[str, Callable[[Any, Any], Any]] = {
+    "a sum": lambda p, state: lion(p, state, {}),
+    "the gradient first": lambda p, state: state.update(mean=p.grad * 0.1 + mean(state, p) * 0.9),
+    "in place": lambda p, state: p.sub_(mean(state, p).mul_(0.9).add_(p.grad, alpha=0.1)),
+    "squares": lambda p, state: state.update(mean=0.99 * mean(state, p) + 0.01 * p.grad * p.grad),
+    "from a copy": lambda p, state: (
+        state.setdefault("mean", p.grad.clone()).mul_(0.9).add_(p.grad, alpha=0.1)
+    ),
+    "a heavy ball": lambda p, state: heavy_ball(p, state, {}),
+    "many at once": lambda p, state: (
+        torch._foreach_mul_([mean(state, p)], 0.9),
+        torch._foreach_add_([state["mean"]], [p.grad], alpha=0.1),
+    ),
+    "a rising one": lambda p, state: (
+        state.update(step=(step := state.get("step", 1) + 1)),
+        mean(state, p).mul_(1 - 1 / step).add_(p.grad / step),
+    ),
+}
+
+
+@pytest.mark.parametrize("way", CONSTANTS)
+def test_a_momentum_in_the_code_is_not_for_the_rows(counter: Embedding, way: str) -> None:
+    algorithm = CONSTANTS[way]
+    train(attach(Custom(counter.parameters(), lambda p, state, _: algorithm(p, state)), plain=True), counter)
+    assert row(counter) == -15
 
 
 def heavy_ball(parameter: Any, state: Any, group: Any) -> None:
@@ -205,3 +220,28 @@ def test_a_declared_step_whose_push_is_unconfirmed_does_not_push_it_again(
         client.flush(PATIENCE_S)
         optimizer.step()
         assert saved(client, module) == -1
+
+
+REFUSED = pytest.mark.open_bug("`torch.compile` can make a `plain=True` step raise")
+
+
+@pytest.mark.parametrize("compiled", ["a kernel", pytest.param("the step", marks=REFUSED)])
+def test_an_algorithm_with_a_momentum_in_its_code_may_be_compiled(counter: Embedding, compiled: str) -> None:
+    class Averaging(torch.optim.Optimizer):
+        @torch.no_grad()
+        def step(self) -> None:
+            for it in self.param_groups[0]["params"]:
+                average = self.state[it].setdefault("mean", torch.zeros_like(it.grad))
+                average.mul_(0.5).add_(it.grad, alpha=0.5)
+                it.sub_(kernel(average))
+
+    kernel = torch.compile(lambda it: it * 2, backend="eager", fullgraph=True)
+    dense = nn.Parameter(torch.zeros(1))
+    optimizer = attach(Averaging([counter.stand_in, dense], {"lr": 1.0}), plain=True)
+    step = torch.compile(optimizer.step, backend="eager") if compiled == "the step" else optimizer.step
+    for _ in range(2):
+        optimizer.zero_grad()
+        (counter(IDS) + dense).backward()
+        with suppress(RuntimeError):
+            step()
+    assert (row(counter), dense.item()) == (-2, -2.5)

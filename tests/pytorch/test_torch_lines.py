@@ -282,7 +282,7 @@ def test_a_fork_without_writers_does_not_guess_its_step_after_a_skipped_one(life
 
 def test_an_experiment_keeps_its_rate_wherever_its_first_resume_crashes(life, tmp_path):
     with life(None) as job:
-        job.train(job.checkpoints.resume(), 1)
+        job.train(job.checkpoints.resume(), 1, every=1)
         for moment in itertools.count():
             options = {"prefix": f"rate{moment}.", "path": tmp_path / str(moment)}
             job.checkpoints.fork(*options.values())

@@ -12,6 +12,7 @@ pytest.importorskip("torch")
 
 from torch import distributed
 
+from embedps.torch._checkpoints import offsets
 from embedps.torch._checkpoints.history import History
 from embedps.torch._checkpoints.offsets import _first_id
 from jobs import Job
@@ -195,3 +196,24 @@ def skip_quiet_steps(rank, address, name, path):
 
 def test_a_rank_that_skips_its_empty_steps_holds_nothing_back(cluster, name, tmp_path):
     on_two_ranks(skip_quiet_steps, tmp_path, cluster.address, name, tmp_path / "job")
+
+
+def drift_apart(rank, address, name, path):
+    """Rank 0 fills its partition's ring, and then its loader runs ahead too."""
+    offsets.SLOTS = 40
+    for first, ends in (0, (58, 2)), (2, (8, 4)), (4, (60, 5)):
+        with embedps.connect(address, PATIENCE_S, writer=f"{name}-{rank}") as client:
+            job = Job(client, name, path, keys="a")
+            assert job.checkpoints.resume() == first
+            for step in range(first, ends[rank]):
+                read(job, step, {rank: 999}, most=1)
+            for step in range(ends[rank], ends[rank] + 3):
+                job.checkpoints.offsets(step, {("clicks", rank): range(999)}, most=1)
+            client.flush()
+            distributed.barrier()
+            if first == 4:
+                assert_each_once(job, dict(enumerate(ends)))
+
+
+def test_ranks_may_drift_further_apart_than_the_offsets_reach(cluster, name, tmp_path):
+    on_two_ranks(drift_apart, tmp_path, cluster.address, name, tmp_path / "job")

@@ -242,12 +242,40 @@ def test_an_adoption_in_an_empty_folder_goes_on_from_the_rows_step(life, name, t
         assert job.checkpoints.resume(adopt=True) == 3
 
 
-def test_a_writer_that_is_forgotten_before_the_second_checkpoint_is_noticed(life, client, name):
+@pytest.mark.parametrize("has_gone_back", [False, True])
+def test_a_writer_that_is_forgotten_before_the_second_checkpoint_is_noticed(
+    life, client, name, has_gone_back
+):
     with life() as job:
-        job.train(job.checkpoints.resume(), 40)
+        job.checkpoints.resume()
+    with life() as job:
+        job.train(job.checkpoints.roll_back() if has_gone_back else job.checkpoints.resume(), 1)
     client.forget_writer(name)
     with life() as job:
         assert_refused(job, "lost their positions")
+        job.train(job.checkpoints.roll_back(), 1)
+        job.assert_at(1)
+
+
+@pytest.mark.parametrize("assigned", [0, 1])
+def test_rows_of_a_job_without_writers_or_a_folder_must_be_adopted(life, assigned):
+    with life(None) as job:
+        job.train(0, 2)
+    with life(None) as job:
+        job.tables["a"].load(np.full((assigned, 1), 3))
+        assert_refused(job, "a', .* may have been trained")
+        assert job.checkpoints.resume(adopt=True) == 0
+        job.assert_rows(range(2))
+
+
+def test_a_fork_without_writers_does_not_count_steps(life, tmp_path):
+    with life(None) as job:
+        job.train(job.checkpoints.resume(), 1)
+        job.train(5, 6)
+        with pytest.raises(embedps.SnapshotError, match=r"save\(\) first"):
+            job.checkpoints.fork("skips.", tmp_path / "fork")
+        job.checkpoints.save(6)
+        assert job.checkpoints.fork("skips.", tmp_path / "fork") == 6
 
 
 def test_a_roll_back_drops_no_offsets_of_another_job_on_the_records_word(life, client, tmp_path):

@@ -1,5 +1,7 @@
 """The folders of `Checkpoints` that release 0.5.0 wrote resume, roll back and fork. See old/make_jobs.py."""
 
+from contextlib import nullcontext
+
 import pytest
 
 import embedps
@@ -60,3 +62,33 @@ def test_a_damaged_record_is_refused_although_it_has_no_checksum(sample, sound, 
     with life(*sample, "stopped") as job, pytest.raises(embedps.SnapshotError, match="is damaged"):
         job.checkpoints.resume()
     assert set(sample[1].glob("stopped/*")) == saved
+
+
+@pytest.mark.parametrize("last", [30, 200])
+def test_a_table_that_lags_is_replayed_or_must_be_adopted(sample, last):
+    """It may be rare, or lack a batch whose number is far below the next."""
+    with life(*sample, "stopped") as job:
+        job.client.resume(*job.tables.values())
+        job.train(last // 2, last // 2 + 1, keys="a")
+        job.train(last, last + 1, keys="a")
+    with life(*sample, "stopped") as job:
+        if last == 30:
+            assert job.checkpoints.resume() == 6
+        else:
+            with pytest.raises(embedps.SnapshotError, match=r"\['stopped.b'\] are far behind"):
+                job.checkpoints.resume()
+            assert job.checkpoints.resume(adopt=True) == last + 1
+
+
+@pytest.mark.parametrize("is_frozen_at_first", [False, True])
+def test_a_table_that_was_unfrozen_and_never_saved_gets_no_batch_twice(sample, is_frozen_at_first):
+    with life(*sample, "nameless", keys="abc") as job:
+        job.train(5, 6, keys="c")
+    for adopt in False, False, True:
+        with life(*sample, "nameless", keys="abc") as job:
+            job.model.rows["c"].requires_grad_(not is_frozen_at_first)
+            job.train(job.checkpoints.resume(adopt=adopt), 5, keys="ab", every=5)
+            job.model.rows["c"].requires_grad_(True)
+            with nullcontext() if adopt else pytest.raises(embedps.SnapshotError, match="adopt=True"):
+                job.train(5, 6)
+            job.assert_rows([5] * (1 + adopt), "c")

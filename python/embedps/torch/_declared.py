@@ -7,8 +7,9 @@ Of the arithmetic, a factor raises unless it is the update rule's (`_factors.py`
 """
 
 import threading
-from collections.abc import Iterator
-from contextlib import contextmanager
+import weakref
+from collections.abc import Iterator, MutableMapping
+from contextlib import ExitStack, contextmanager, suppress
 from typing import Any, NoReturn
 
 import torch
@@ -16,6 +17,7 @@ from torch import Tensor
 from torch._C import DisableTorchFunctionSubclass as plainly
 
 from embedps.torch import _factors
+from embedps.torch._factors import Decays
 from embedps.torch._held import PLAIN_STEP, Held
 from embedps.torch._schedules import Group
 from embedps.torch._sealed import ALIASES, LIKES, SHAPES, find, is_fact, name_of
@@ -31,6 +33,13 @@ _OF_MEMORY = {"data_ptr", "untyped_storage", "stride"}
 _WITHOUT_VALUES = SHAPES | LIKES | _OF_MEMORY | {"randn_like", "new", "new_empty", "grad", "grad=", "data="}
 
 _thread = threading.local()
+# Whether an optimizer has given a gradient any factor that is not among its settings.
+_has_constants: MutableMapping[Any, bool] = weakref.WeakKeyDictionary()
+
+
+def note_decays(stack: ExitStack, optimizer: Any) -> Decays:
+    """It takes all of a step's operations through Python, so most optimizers have it only in their first."""
+    return stack.enter_context(Decays()) if _has_constants.get(optimizer, True) else Decays()
 
 
 @contextmanager
@@ -46,7 +55,12 @@ def unwatched() -> Iterator[None]:
 class Watch:
     """The tensors that have come from one stand-in's gradient in one step."""
 
-    def __init__(self, held: Held, stand_in: Tensor, gradient: Tensor, optimizer: Any, group: Group) -> None:
+    def __init__(
+        self, held: Held, stand_in: Tensor, gradient: Tensor, optimizer: Any, group: Group, decays: Decays
+    ) -> None:
+        _has_constants.setdefault(optimizer, False)
+        # The momenta that the step has shown, and the calls whose factors wait for that.
+        self._decays, self._momenta, self._doubts = decays, list[float](), list[tuple[str, float]]()
         self.held, self.memory = held, gradient.data_ptr()
         self._stand_in, self._optimizer, self._group = stand_in, optimizer, group
         self._tensors: list[Any] = []
@@ -68,13 +82,24 @@ class Watch:
         if name in ("__rtruediv__", "__rdiv__"):
             return None
         factors, result = _factors.follow(operation, operands, options, self._stand_in)
-        for it in factors:
-            if not _factors.is_of_update_rule(it, self._optimizer, self._group):
-                self.refuse(
-                    f"{name} for a factor of {it:g}, which is not the optimizer's lr or momentum (if it "
-                    "comes from a momentum, keep that in the group as 'momentum' or 'betas'),"
-                )
+        self._doubts += [(name, it) for it in factors if not self._is_of_update_rule(it)]
+        if self._doubts:
+            _has_constants[self._optimizer] = True
+            self._momenta += _factors.momenta(operation, operands, options, self._stand_in, self._decays)
+            self._doubts = [it for it in self._doubts if not self._is_of_update_rule(it[1])]
+        if _parse(name)[1] and operands[0].data_ptr() == self._stand_in.data_ptr():
+            self._refuse_doubts()
         return result
+
+    def _is_of_update_rule(self, factor: float) -> bool:
+        return _factors.is_of_update_rule(factor, self._optimizer, self._group, self._momenta)
+
+    def _refuse_doubts(self) -> None:
+        for name, factor in self._doubts:
+            self.refuse(
+                f"{name} for a factor of {factor:g}, which is not the optimizer's lr or momentum (if it "
+                "comes from a momentum, keep that in the group as 'momentum' or 'betas'),"
+            )
 
     def refuse(self, name: str) -> NoReturn:
         try:
@@ -87,6 +112,9 @@ class Watch:
             raise
 
     def end(self) -> None:
+        if self.refusal is None:
+            with suppress(RuntimeError):
+                self._refuse_doubts()
         for tensor in self._tensors:
             del tensor.watch, tensor.factor
             tensor.__class__ = Tensor

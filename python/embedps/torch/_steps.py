@@ -20,7 +20,8 @@ from torch import Tensor
 from embedps._connection import Connection
 from embedps.torch import _joins, _merging
 from embedps.torch._backward import BackwardPass, is_in_backward
-from embedps.torch._declared import Watch, unwatched
+from embedps.torch._declared import Watch, note_decays, unwatched
+from embedps.torch._factors import Decays
 from embedps.torch._gradient import Gradient
 from embedps.torch._held import PLAIN_STEP, Held, members_of, set_own_grad
 from embedps.torch._link import Link
@@ -72,6 +73,8 @@ def begin(
         options = {**options, "closure": step.run_closure}
     else:
         args = step.run_closure, *args[1:]
+    if not is_plain:
+        step.decays = note_decays(stack, optimizer)
     step.set_open(True)
     return args, options
 
@@ -132,6 +135,7 @@ class _PlainStep:
         # What a declared step pushes when it ends.
         self._due: tuple[list[Member], list[Gradient]] | None = None
         self._watches: list[Watch] = []
+        self.decays: Decays
         # The algorithm may catch the error.
         self._refusal: RuntimeError | None = None
         # While the stand-ins are open, each one's own gradient with its version.
@@ -192,8 +196,8 @@ class _PlainStep:
                 if is_sparse:
                     set_own_grad(member.stand_in, flag.to_sparse())
                 elif self._is_declared:
-                    watch = Watch(member.link.held, member.stand_in, flag, self._optimizer, member.group)
-                    self._watches.append(watch)
+                    held, stand_in, optimizer = member.link.held, member.stand_in, self._optimizer
+                    self._watches.append(Watch(held, stand_in, flag, optimizer, member.group, self.decays))
 
     def run_closure(self, *args: Any, **options: Any) -> Any:
         """The closure is the loop's code, so the stand-ins are closed for it."""

@@ -101,7 +101,7 @@ class Record:
     other_ids: dict[str, str] = field(default_factory=dict)
     # The tables that it has begun to push to since, each with the first batch of each writer that has.
     late: dict[str, dict[str, int]] = field(default_factory=dict)
-    # Its writers that have had a batch acknowledged, if it began at 0. No position looks like that one.
+    # Its writers that are known to have a position, if it began at 0. Having none reads as 0 too.
     pushed: list[str] = field(default_factory=list)
     # The numbers of other folders' marks on the model's tables when it began, if it has recorded them.
     other_marks: dict[str, int] | None = None
@@ -113,6 +113,8 @@ class Record:
     read: list[str] = field(default_factory=list)
     # Whether those lists cover the job's whole life. Release 0.5.0 kept none.
     knows_uses: bool = True
+    # Those that a run of 0.5.0 without writers may have unfrozen and trained, though no checkpoint has them.
+    doubted: list[str] = field(default_factory=list)
     # Tables that a resume has taken over from an operator, and that no checkpoint holds yet.
     unsaved: list[str] = field(default_factory=list)
     # Whether any run has had a table of offsets. A roll-back may have dropped it since.

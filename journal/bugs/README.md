@@ -928,3 +928,5 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [6401: A wrong clock ordered the snapshots of merged series](6401-a-wrong-clock-ordered-merged-series.md)
 - [6051: At the advised fill, an equal node could not replace a lost one (H113)](6051-an-equal-node-could-not-replace-a-lost-one.md)
 - [6052: A reboot beside a lost zone stopped a catalog of five (H114)](6052-a-catalog-of-five-beside-a-lost-zone.md)
+- [6250: Idle connections took a small node past its memory limit (H111)](6250-idle-connections-passed-the-memory-limit.md)
+- [6251: `init` accepted more shards than a node can serve (H112)](6251-init-accepted-more-shards-than-a-node-can-serve.md)

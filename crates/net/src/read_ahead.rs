@@ -1,4 +1,4 @@
-//! Reads all of a node's answers to a step in one system call, through a buffer that a thread's connections share.
+//! Reads all of a node's answers to a step, or many records of TLS, in one system call, through a buffer that a thread's connections share.
 //!
 //! A worker has hundreds of connections, and each is read twice a step. Buffers of their own would be out of the cache
 //! every time. So a connection holds one only while it has unread bytes in it.
@@ -18,31 +18,36 @@ const DIRECT_READS: u32 = 4;
 thread_local!(static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
 
 pub(crate) struct ReadAhead<R> {
-    stream: R,
+    pub(crate) stream: R,
     buffer: Vec<u8>,
+    buffer_bytes: usize,
     taken_bytes: usize,
     direct_reads: u32,
 }
 
 impl<R> ReadAhead<R> {
     pub(crate) fn new(stream: R) -> Self {
-        Self { stream, buffer: Vec::new(), taken_bytes: 0, direct_reads: 0 }
+        Self::with_capacity(BUFFER_BYTES, stream)
+    }
+
+    pub(crate) fn with_capacity(buffer_bytes: usize, stream: R) -> Self {
+        Self { stream, buffer: Vec::new(), buffer_bytes, taken_bytes: 0, direct_reads: 0 }
     }
 }
 
 impl<R: AsyncRead + Unpin> AsyncRead for ReadAhead<R> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let Self { stream, buffer, taken_bytes, direct_reads } = self.get_mut();
+        let Self { stream, buffer, buffer_bytes, taken_bytes, direct_reads } = self.get_mut();
         let mut result = Poll::Ready(Ok(()));
         if buffer.is_empty() {
-            let is_large = out.remaining() >= BUFFER_BYTES;
+            let is_large = out.remaining() >= *buffer_bytes;
             if is_large || *direct_reads > 0 {
                 ready!(Pin::new(stream).poll_read(cx, out))?;
                 *direct_reads = if is_large { DIRECT_READS } else { *direct_reads - 1 };
                 return result;
             }
             (*buffer, *taken_bytes) = (SPARE.take(), 0);
-            buffer.reserve_exact(BUFFER_BYTES);
+            buffer.reserve_exact(*buffer_bytes);
             result = pin!(stream.read_buf(buffer)).poll(cx).map_ok(drop);
         }
         let unread = &buffer[*taken_bytes..];

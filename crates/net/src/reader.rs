@@ -3,7 +3,12 @@
 //! Payloads are slices of that buffer and may live long, in a log's cache, so it must hold nothing else.
 //! Small messages come through a shared buffer, many to a system call; of a large one, only what had
 //! already arrived there is copied, and the rest is read straight into place.
+//!
+//! A node has thousands of connections, and most are waiting. Those hand their empty buffer to the next that its thread reads.
 
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::io;
 use std::pin::pin;
 use std::task::{Context, Poll, ready};
 
@@ -15,8 +20,10 @@ use crate::striped::Striped;
 use crate::traffic::{Meter, TURN_BYTES};
 use crate::{Arrivals, Error};
 
-/// Small, because a node has one for each of thousands of clients.
+/// Small, because a node that is behind may have one for each of thousands of clients.
 const BUFFER_BYTES: usize = 16 << 10;
+
+thread_local!(static SPARE: Cell<BytesMut> = Cell::default());
 
 /// The receiving direction of a connection. After an error it is of no further use.
 pub struct Reader {
@@ -48,7 +55,7 @@ impl Reader {
         if readers.len() == 1 {
             return readers.remove(0);
         }
-        let open = |it: Self| (AsyncReadExt::chain(std::io::Cursor::new(it.buffer), it.stream), it.meter);
+        let open = |it: Self| (AsyncReadExt::chain(io::Cursor::new(it.buffer), it.stream), it.meter);
         let (streams, meters) = readers.into_iter().map(open).unzip();
         Self { meter: Meter::receiving().of_all(meters), ..Self::new(Striped::new(streams)) }
     }
@@ -242,22 +249,56 @@ impl Reader {
     }
 
     async fn fill(&mut self) -> Result<(), Error> {
-        let read_bytes = match &mut self.partial {
-            Some((message, length)) if *length >= self.buffer_bytes => {
+        let read_bytes = poll_fn(|cx| self.poll_stream(cx)).await?;
+        self.count(read_bytes)
+    }
+
+    fn poll_stream(&mut self, cx: &mut Context) -> Poll<io::Result<usize>> {
+        let Self { stream, buffer, buffer_bytes, partial, .. } = self;
+        let is_lent = *buffer_bytes == BUFFER_BYTES;
+        let result = match partial {
+            Some((message, length)) if length >= buffer_bytes => {
                 let missing = *length - message.len();
-                self.stream.read_buf(&mut message.limit(missing.min(TURN_BYTES))).await?
+                pin!(stream.read_buf(&mut message.limit(missing.min(TURN_BYTES)))).poll(cx)
             }
             _ => {
-                self.buffer.reserve(self.buffer_bytes - self.buffer.len());
-                self.stream.read_buf(&mut self.buffer).await?
+                if is_lent && buffer.is_empty() && !buffer.try_reclaim(BUFFER_BYTES) {
+                    *buffer = SPARE.take();
+                }
+                buffer.reserve(*buffer_bytes - buffer.len());
+                pin!(stream.read_buf(buffer)).poll(cx)
             }
         };
-        self.count(read_bytes)
+        if result.is_pending() && is_lent && buffer.is_empty() && buffer.try_reclaim(BUFFER_BYTES) {
+            SPARE.set(std::mem::take(buffer));
+        }
+        result
     }
 
     fn count(&mut self, read_bytes: usize) -> Result<(), Error> {
         self.meter.count(read_bytes);
         self.arrivals.count(read_bytes);
         if read_bytes == 0 { Err(Error::Closed) } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tokio::io::{AsyncWriteExt, duplex};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_reader_that_waits_holds_a_buffer_only_for_bytes_that_have_arrived() {
+        let [(mut near, mut reader), (_other_near, mut other)] =
+            [(); 2].map(|()| duplex(64)).map(|(near, far)| (near, Reader::new(far)));
+        near.write_all(&[1, 0, 0, 0, 7, 1, 0]).await.unwrap();
+        assert_eq!(reader.read_bytes().await.unwrap(), [7][..]);
+        assert!(reader.read_bytes().now_or_never().is_none() && other.read_bytes().now_or_never().is_none());
+        near.write_all(&[0, 0, 8]).await.unwrap();
+        assert_eq!(reader.read_bytes().await.unwrap(), [8][..]);
+        assert!(reader.read_bytes().now_or_never().is_none());
+        assert_eq!([reader.buffer.capacity(), other.buffer.capacity()], [0, 0]);
     }
 }

@@ -22,7 +22,7 @@ use rustls::{
     CertificateError as Fault, ClientConfig, ConfigBuilder, ConnectionCommon, InvalidMessage, RootCertStore,
     ServerConfig, WantsVerifier,
 };
-use tokio::io::{AsyncReadExt, BufReader, Join, Take, join};
+use tokio::io::{AsyncReadExt, Join, Take, join};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::time::timeout;
@@ -45,7 +45,7 @@ const BINDING_LABEL: &[u8] = b"EXPORTER-Channel-Binding";
 /// Just after the year 9999, and so later than any time that a certificate can name.
 const LAST_TIME: Duration = Duration::from_secs(253_402_300_800);
 
-type Socket = Join<BufReader<Take<OwnedReadHalf>>, OwnedWriteHalf>;
+type Socket = Join<ReadAhead<Take<OwnedReadHalf>>, OwnedWriteHalf>;
 pub(crate) type Accepted = server::TlsStream<Socket>;
 
 fn roots(authorities: &[u8]) -> Result<RootCertStore, SettingError> {
@@ -213,14 +213,14 @@ pub(crate) async fn accept(
     patience: Duration,
 ) -> Result<Accepted, Error> {
     let (input, output) = stream.into_split();
-    let input = BufReader::with_capacity(BUFFER_BYTES, input.take(STRANGER_BYTES));
+    let input = ReadAhead::with_capacity(BUFFER_BYTES, input.take(STRANGER_BYTES));
     let hello = LazyConfigAcceptor::new(Acceptor::default(), join(input, output));
     let hello = timeout(patience, hello).await.map_err(|_| Error::TimedOut)?.map_err(explain)?;
     hello.into_stream(acceptor.config().clone()).await.map_err(explain)
 }
 
 pub(crate) fn trust(stream: &mut Accepted) {
-    stream.get_mut().0.reader_mut().get_mut().set_limit(u64::MAX);
+    stream.get_mut().0.reader_mut().stream.set_limit(u64::MAX);
 }
 
 /// The same at both ends of one channel, and different in every other.

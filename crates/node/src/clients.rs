@@ -197,7 +197,8 @@ impl ClientConnection<'_> {
     /// Reads the next request. `None` if it arrived too slowly, and the client was told `Busy`.
     async fn read_in_turns(&self, reader: &mut Reader) -> Result<Option<(RawRequest, Permit)>, Error> {
         let price = reader.peek().await.map(|(length, start)| self.price(length, start))?;
-        let reading = self.slot.read(reader, &self.inbox.gate);
+        // Boxed, since each caller's future holds this one twice, which made an idle connection's task take 22 KiB.
+        let reading = Box::pin(self.slot.read(reader, &self.inbox.gate));
         let (read, mut permit) = self.inbox.intake.in_turns(self.slot.role, price, reading).await;
         Ok(match read? {
             Read::Arrived(arrival, room) => {

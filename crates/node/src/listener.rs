@@ -5,6 +5,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -124,7 +125,8 @@ impl Acceptor {
                 },
             }
         };
-        self.credentials.unless_withdrawn(&pass, serving).await
+        // Passed by value, it would take its room in the task twice.
+        self.credentials.unless_withdrawn(&pass, pin!(serving)).await
     }
 }
 

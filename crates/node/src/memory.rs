@@ -2,7 +2,7 @@
 //!
 //! The node counts its rows and bounds its buffers. But the allocator keeps what was freed, huge pages round
 //! everything up, and each thread and each replica takes a little that nothing counts. Only the kernel knows the sum.
-//! Unsent bytes in sockets come on top, as far as they are more than the slack keeps for them, since a control group is charged for those too.
+//! Clients' sockets come on top, since a control group is charged for those too. So do their unsent bytes, as far as they are more than the slack keeps for them.
 //! [Unread](crate::unread) ones have a bound instead: only reading frees them, and a push that is declined for their sake comes again.
 
 use std::fs::File;
@@ -30,6 +30,8 @@ const MAX_PERIOD_MS: u64 = 100;
 /// A message that finds no room is read anyway after this long at the front of the queue, since freeing memory may depend on it.
 /// This must stay short: the kernel ends a peer's connection that stalls for 5 s, and its message then starts over.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// What a control group is charged for a connection, even if nothing waits in it.
+const SOCKET_BYTES: u64 = 2 << 10;
 const RETRY_PERIOD: Duration = Duration::from_millis(2);
 /// A purge makes the allocator walk all free memory. The driver then pauses purges for this many times as long as that took.
 const PAUSES_PER_PURGE: u32 = 50;
@@ -266,14 +268,14 @@ impl MemoryGate {
         Some(self.process_bytes()?.saturating_sub(self.borrowed_bytes.load(Relaxed)))
     }
 
-    /// What is resident, less the pages of files, which the kernel can take back, and the sockets' excess.
+    /// What is resident, less the pages of files, which the kernel can take back, and what it holds for the sockets.
     pub(crate) fn process_bytes(&self) -> Option<u64> {
         let mut line = [0; 160];
         let len = self.statm.as_ref()?.read_at(&mut line, 0).ok()?;
         let mut pages = str::from_utf8(&line[..len]).ok()?.split(' ').skip(1).map(str::parse::<u64>);
         let (resident, of_files) = (pages.next()?.ok()?, pages.next()?.ok()?);
-        let excess_bytes = self.sockets.excess_bytes();
-        Some(resident.saturating_sub(of_files) * rustix::param::page_size() as u64 + excess_bytes)
+        let socket_bytes = self.unread.connections() as u64 * SOCKET_BYTES + self.sockets.excess_bytes();
+        Some(resident.saturating_sub(of_files) * rustix::param::page_size() as u64 + socket_bytes)
     }
 }
 

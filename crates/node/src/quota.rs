@@ -3,7 +3,7 @@
 //! Each role has a quota of its own, so readers that misbehave take nothing from trainers, and neither can
 //! lock out nodes and operators. Those hold the cluster's secret, with which one may as well stop the
 //! cluster. But workers may hold the secret too. So its requests need room as well, and its connections share
-//! the trainers' descriptors. When those are gone, a few more are left in which the newest caller displaces the oldest.
+//! the trainers' descriptors. When those are gone, or the memory for connections, a few more are left in which the newest caller displaces the oldest.
 //! A command needs its connection only for a moment, so it gets in however many workers there are.
 //!
 //! Of a request that is too large for the node, only the head and the IDs are kept. That is enough to refuse it, and to
@@ -27,6 +27,11 @@ use crate::uploads::{UploadPermit, UploadPool, UploadSpeed};
 
 /// A role gets one connection for this much of the node's memory. Their buffers take a fifth of it at worst.
 const MEMORY_BYTES_PER_CONNECTION: u64 = 512 << 10;
+/// The secret gets one for this much of the slack, since its holders are trusted to read their answers. An idle connection takes a
+/// third of that, or three fifths under TLS.
+const SLACK_BYTES_PER_OWNER: u64 = 32 << 10;
+/// The overflow has this part of the descriptors, and of the secret's other places.
+const OVERFLOW_DIVISOR: usize = 32;
 
 /// Decoded, a head can take many times its size. Only `recover`, with its map, and a restore need a longer one.
 const MAX_HEAD_BYTES: usize = 64 << 10;
@@ -46,7 +51,7 @@ pub(crate) struct Quotas {
     pub(crate) overflow: Overflow,
 }
 
-/// The places for callers who hold the secret and find no descriptor left.
+/// The places for callers who hold the secret and find no descriptor or no memory left.
 pub(crate) struct Overflow {
     places: usize,
     /// Signals that close the connections in these places, the oldest first.
@@ -86,7 +91,7 @@ pub(crate) struct ClientSlot {
     quota: Arc<Quota>,
     displace: Arc<Notify>,
     speed: UploadSpeed,
-    _place: OwnedSemaphorePermit,
+    _place: Option<OwnedSemaphorePermit>,
     _team: Arc<()>,
     _descriptor: Option<OwnedSemaphorePermit>,
 }
@@ -110,15 +115,16 @@ impl Quotas {
     /// With the strangers' connections, these leave an eighth of the descriptors for files and nodes.
     pub(crate) fn new(budget: &MemoryBudget) -> Self {
         let most = ((budget.row_bytes + budget.slack_bytes) / MEMORY_BYTES_PER_CONNECTION) as usize;
+        let owners = (budget.slack_bytes / SLACK_BYTES_PER_OWNER) as usize;
         let connections = |divisor| most.min(descriptor_limit() / divisor);
         let push_bytes = (embedps_protocol::max_push_bytes(budget.row_bytes) as usize).min(MAX_MESSAGE_BYTES);
         let answer_bytes = budget.share(32, 512 << 20);
         Self {
-            owner: Quota::new(usize::MAX, push_bytes, answer_bytes),
+            owner: Quota::new(owners, push_bytes, answer_bytes),
             train: Quota::new(connections(2), push_bytes, answer_bytes),
             read: Quota::new(connections(8), budget.share(32, MAX_MESSAGE_BYTES), answer_bytes),
             descriptors: Pool::new((descriptor_limit() / 2).min(u32::MAX as usize)),
-            overflow: Overflow::new(descriptor_limit() / 32),
+            overflow: Overflow::new(descriptor_limit().min(owners) / OVERFLOW_DIVISOR),
         }
     }
 
@@ -152,7 +158,7 @@ impl Quotas {
             displace,
             speed,
             _team,
-            _place: place?,
+            _place: place,
             _descriptor: descriptor,
         })
     }

@@ -64,6 +64,10 @@ impl Unread {
         }
     }
 
+    pub(crate) fn connections(&self) -> usize {
+        self.sockets().len()
+    }
+
     fn limit_bytes(&self) -> usize {
         self.share_bytes.load(Relaxed).max(self.spare_share_bytes.load(Relaxed))
     }

@@ -7,7 +7,7 @@ use embedps_protocol::{Change, ClusterMap, HistoryId, NodeState, Settings, Shard
 use embedps_table::mix;
 
 use super::Records;
-use super::placement::{Facts, Misfit, NoHome, Planner, is_overfull};
+use super::placement::{Facts, MAX_SHARDS_PER_NODE, Misfit, NoHome, Planner, is_overfull};
 use super::roster::Roster;
 use super::split_ranges::{next_splits, parts};
 use super::split_watch::SplitWatch;
@@ -77,6 +77,11 @@ fn explain(parent: ShardId, why: NoHome) -> String {
     match why {
         NoHome::Unsettled => format!("shard {parent} is being moved or repaired, or a node of it is down"),
         NoHome::Nodes => "no replica set has enough nodes up".into(),
+        NoHome::Replicas => {
+            format!(
+                "a node would have more than the {MAX_SHARDS_PER_NODE} replicas that it can keep fresh; add nodes"
+            )
+        }
         NoHome::Busy => "the nodes are busy with other copies".into(),
         NoHome::Disk { bytes } => format!(
             "no replica set's disks have room for the {} MiB that shard {parent} would hand over, since they need about four \

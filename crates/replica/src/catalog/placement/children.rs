@@ -28,13 +28,15 @@ pub(crate) enum NoHome {
     Writers {
         limit_bytes: u64,
     },
+    /// The nodes have as many replicas as they can keep fresh.
+    Replicas,
     Busy,
 }
 
 impl NoHome {
     /// Whether waiting does not help.
     pub(crate) fn is_lack_of_room(self) -> bool {
-        matches!(self, Self::Memory { .. } | Self::Disk { .. } | Self::Writers { .. })
+        matches!(self, Self::Memory { .. } | Self::Disk { .. } | Self::Writers { .. } | Self::Replicas)
     }
 }
 
@@ -151,11 +153,13 @@ pub(super) fn choose(
     };
     let has_memory = |node: &Node| node.room.fits(bytes, percent);
     let has_all_memory = |node: &Node| has_memory(node) && node.room.keeps_writers();
-    let has_room = |node: &Node| has_all_memory(node) && node.has_disk_for(bytes);
+    let has_space = |node: &Node| has_all_memory(node) && node.has_disk_for(bytes);
+    let has_room = |node: &Node| has_space(node) && node.room.has_time();
     let targets = sets.iter().filter_map(|set| pick(set, &has_room));
     let Some(mut target) = targets.min_by_key(|target| target.iter().map(|node| level(*node)).max()) else {
         let any_set = |fits: &dyn Fn(&Node) -> bool| sets.iter().any(|set| pick(set, fits).is_some());
         return Err(match () {
+            () if any_set(&has_space) => NoHome::Replicas,
             () if any_set(&has_all_memory) => NoHome::Disk { bytes },
             () if any_set(&has_memory) => {
                 NoHome::Writers { limit_bytes: layout.nodes[0].room.limit_bytes_per_replica }

@@ -39,7 +39,7 @@ pub(crate) use initial::initial;
 pub(crate) use planner::Planner;
 pub(crate) use quarantine::Quarantine;
 pub(crate) use relief::{Advice, Balancer};
-pub(crate) use room::{check_empty_replicas, is_overfull};
+pub(crate) use room::{MAX_SHARDS_PER_NODE, check_empty_replicas, is_overfull};
 use zones::Zones;
 
 /// Whether the node holds no replica, and is to hold none.

@@ -19,6 +19,10 @@ pub(super) const FULL_PERCENT: u64 = 95;
 /// How full a node should be once it has taken the replicas that `status` asks it for.
 pub(super) const ADVISED_PERCENT: u64 = 70;
 
+/// The most shards that `init` and `split` give one node. Its driver visits every replica in each tick, which for so many takes half
+/// of its time. With four times as many, no freshness proof is done before it has expired.
+pub(crate) const MAX_SHARDS_PER_NODE: usize = 1024;
+
 /// The size of the largest nodes.
 pub(super) const FULL_SIZE: usize = 1 << 10;
 
@@ -71,12 +75,21 @@ pub(crate) fn check_empty_replicas(map: &ClusterMap) -> Result<(), String> {
     for node in map.placements().flat_map(|(_, placement)| &placement.target) {
         let limit_bytes = map.nodes.get(node).map_or(0, |info| info.limit_bytes);
         let room = rooms.entry(node).or_insert(NodeMemory { limit_bytes, ..NodeMemory::default() });
-        if !room.fits(0, FULL_PERCENT) {
-            let count = map.placements().filter(|(_, it)| it.target.contains(node)).count();
+        let count = || map.placements().filter(|(_, it)| it.target.contains(node)).count();
+        if !room.has_time() {
             return Err(format!(
-                "{} shards would give {node} {count} replicas, and its memory holds only {}, even without a row; \
+                "{} shards would give {node} {} replicas, and a node can keep only {MAX_SHARDS_PER_NODE} fresh; \
+                 ask for fewer --shards, or add nodes",
+                map.shards.len(),
+                count()
+            ));
+        }
+        if !room.fits(0, FULL_PERCENT) {
+            return Err(format!(
+                "{} shards would give {node} {} replicas, and its memory holds only {}, even without a row; \
                  ask for fewer --shards, add nodes or raise --memory-limit",
                 map.shards.len(),
+                count(),
                 room.replicas
             ));
         }
@@ -113,6 +126,11 @@ impl NodeMemory {
     /// Whether one more replica, of this size, leaves the node within so much of its limit.
     pub(super) fn fits(&self, bytes: u64, percent: u64) -> bool {
         self.peak_bytes.saturating_add(bytes).saturating_add(self.next_fixed_bytes()) <= self.part(percent)
+    }
+
+    /// Whether the node can keep one more replica fresh. One of them may be the catalog's.
+    pub(super) fn has_time(&self) -> bool {
+        self.replicas <= MAX_SHARDS_PER_NODE
     }
 
     /// Whether one more replica leaves all their room for sessions and writers.

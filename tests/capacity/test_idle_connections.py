@@ -11,7 +11,6 @@ from cluster import PATIENCE_S, Cluster, StartCluster
 from crowds import script
 from process_memory import peak_mib
 
-LIMIT_MIB = 128
 DIM = 64
 
 WORKERS = """
@@ -19,13 +18,8 @@ import os, resource, sys, numpy as np, embedps
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 tables = []
 for _ in range(int(sys.argv[1])):
-    try:
-        table = embedps.connect(timeout=5).table("t", timeout=5)
-        table.pull(np.arange(5000), 5)
-    except embedps.Error:
-        # A node may turn away the clients that it has no room for.
-        break
-    tables.append(table)
+    tables.append(embedps.connect().table("t"))
+    tables[-1].pull(np.arange(5000))
 print(len(tables))
 sys.stdin.read()
 os._exit(0)
@@ -45,53 +39,32 @@ def fill(table: embedps.Table, rows: int, when: str) -> None:
         assert not failure, f"{when}, the node took only {ids[0]} of {rows} rows: {failure}"
 
 
-def connect(closing: ExitStack, cluster: Cluster, workers: int) -> int:
+def connect(closing: ExitStack, cluster: Cluster, workers: int) -> None:
     """They use the cluster's secret, as a worker that is given no token does. Each pulls once."""
     processes = [closing.enter_context(script(WORKERS, cluster.environment, workers // 6)) for _ in range(6)]
-    return sum(int(process.stdout.readline()) for process in processes)
+    assert sum(int(process.stdout.readline()) for process in processes) == workers
 
 
-def check_limit(start_cluster: StartCluster, workers: int) -> None:
-    cluster = one_node(start_cluster, LIMIT_MIB)
+@pytest.mark.parametrize("limit_mib", [64, 128])
+def test_a_node_stays_within_its_memory_limit_among_3000_workers(
+    start_cluster: StartCluster, limit_mib: int
+) -> None:
+    """It has no place for all of them, and must still let each in, and a command too."""
+    cluster = one_node(start_cluster, limit_mib)
     with ExitStack() as closing:
         table = closing.enter_context(cluster.connect()).table("t", dim=DIM, timeout=PATIENCE_S)
         # A little under the 85% of the room for rows that docs/sizing.md advises.
         fill(table, int(0.8 * cluster.nodes[0].status()["memory_limit_bytes"] / (4 * DIM + 32)), "alone")
-        connected = connect(closing, cluster, workers)
+        connect(closing, cluster, 3000)
         peak = peak_mib(cluster.nodes[0])
-    assert peak <= LIMIT_MIB, f"with {connected} idle workers, a node of {LIMIT_MIB} MiB took {peak} MiB"
+        assert len(cluster.status()["shards"]) == 2
+    assert peak <= limit_mib, f"among idle workers, a node of {limit_mib} MiB took {peak} MiB"
 
 
-def check_rows(start_cluster: StartCluster, workers: int) -> None:
+def test_a_node_holds_its_rows_among_4200_workers(start_cluster: StartCluster) -> None:
     """docs/sizing.md gives a node of 256 MiB room for 0.4 million such rows."""
     cluster = one_node(start_cluster, 256)
     with ExitStack() as closing:
         table = closing.enter_context(cluster.connect()).table("t", dim=DIM, timeout=PATIENCE_S)
-        connected = connect(closing, cluster, workers)
-        fill(table, 400_000, f"among {connected} idle workers")
-
-
-@pytest.mark.open_bug(
-    "Thousands of idle connections can take a small node past its memory limit", always=False
-)
-def test_a_node_stays_within_its_memory_limit_among_3000_workers(start_cluster: StartCluster) -> None:
-    """Each connection takes the node's own memory, and those with the secret have no bound."""
-    check_limit(start_cluster, 3000)
-
-
-def test_control_a_node_stays_within_its_memory_limit_among_300_workers(start_cluster: StartCluster) -> None:
-    """A tenth of the workers."""
-    check_limit(start_cluster, 300)
-
-
-@pytest.mark.open_bug(
-    "Thousands of idle connections can take a small node past its memory limit", always=False
-)
-def test_a_node_holds_its_rows_among_4200_workers(start_cluster: StartCluster) -> None:
-    """The memory of the connections must not come out of the documented room for rows."""
-    check_rows(start_cluster, 4200)
-
-
-def test_control_a_node_holds_its_rows_among_420_workers(start_cluster: StartCluster) -> None:
-    """A tenth of the workers."""
-    check_rows(start_cluster, 420)
+        connect(closing, cluster, 4200)
+        fill(table, 400_000, "among idle workers")

@@ -1,4 +1,4 @@
-# 5620: `recover` hides a child's files from before the split (open)
+# 5620: `recover` hides a child's files from before the split
 
 **Found by** the tester of the fixes to `recover`.
 
@@ -8,4 +8,4 @@
 
 **Proposed fix.** Drop them only if one of the child's own sources contains their ancestry, and let the alarm name the heirs.
 
-**Test.** `test_recover_names_the_files_that_have_a_childs_rows` is expected to fail.
+**Test.** `test_recover_names_the_files_that_have_a_childs_rows` shows it. It has since been fixed: see [6352](6352-former-members-erased-a-lost-childs-rows.md).

@@ -1,4 +1,4 @@
-# 5702: After `recover`, a lifetime that a lost `alter` had replaced deleted live rows (K2, open)
+# 5702: After `recover`, a lifetime that a lost `alter` had replaced deleted live rows (K2)
 
 **Found by** the review of the limits, which had listed it as having no fix.
 
@@ -16,4 +16,4 @@ The model had passed, because it knows only whether a table is bounded. The firs
 
 **What a fix needs.** A table must be able to keep its rows' ranks while it deletes nothing, and a table that is loaded or cloned must inherit the doubt.
 
-**Test.** `test_an_alter_that_no_disk_remembers_costs_no_rows` is expected to fail.
+It has since been fixed in that way: see [6351](6351-an-unconfirmed-lifetime-lost-its-ranks.md).

@@ -90,14 +90,14 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5610: `recover` loaded an older snapshot over the rows of a node that the catalog had forgotten](5610-recover-missed-a-forgotten-node.md)
 - [5700: The last copy of a lost child's rows was erased with a replica of its parent](5700-rows-from-before-a-split-were-erased.md)
 - [5701: An old log of an abandoned child raised a needless alarm](5701-an-abandoned-childs-log-outlived-its-checkpoint.md)
-- [5702: After `recover`, a lifetime that a lost `alter` had replaced deleted live rows (K2, open)](5702-a-forgotten-alter-deleted-rows.md)
+- [5702: After `recover`, a lifetime that a lost `alter` had replaced deleted live rows (K2)](5702-a-forgotten-alter-deleted-rows.md)
 - [5703: In memory mode, a dismissed replica took an older, unread checkpoint with it (K7)](5703-an-unread-checkpoint-went-unasked.md)
 - [5704: A shard with 4,096 parked tables dropped the next one with its rows (K5)](5704-the-bound-of-parked-tables-dropped-rows.md)
 - [5611: `recover` went by whichever address answered first, and restarted a serving shard from a stale node](5611-recover-went-by-the-first-answer.md)
 - [5614: `recover` said that the catalog had halted again, when it had just begun](5614-recover-missed-its-own-catalog.md)
 - [5617: A node that copied a shard gave up a restore needlessly](5617-a-copys-rows-ended-a-restore.md)
 - [5618: A default wait went on for a push that never arrived](5618-a-wait-outlasted-a-link-that-resets.md)
-- [5620: `recover` hides a child's files from before the split (open)](5620-open-recover-hides-files-from-before-a-split.md)
+- [5620: `recover` hides a child's files from before the split](5620-open-recover-hides-files-from-before-a-split.md)
 
 ## Old disks and former members
 
@@ -930,3 +930,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [6052: A reboot beside a lost zone stopped a catalog of five (H114)](6052-a-catalog-of-five-beside-a-lost-zone.md)
 - [6250: Idle connections took a small node past its memory limit (H111)](6250-idle-connections-passed-the-memory-limit.md)
 - [6251: `init` accepted more shards than a node can serve (H112)](6251-init-accepted-more-shards-than-a-node-can-serve.md)
+- [6350: A `max_rows` evicted at random right after a table had got a lifetime](6350-a-max-rows-evicted-untrained-rows-at-random.md)
+- [6351: An unconfirmed table forgot which rows were cold, and a forgotten `alter` deleted rows (K2)](6351-an-unconfirmed-lifetime-lost-its-ranks.md)
+- [6352: Former members erased the last copy of a lost child, and `recover` hid such files](6352-former-members-erased-a-lost-childs-rows.md)
+- [6353: A worker's later version took its pushes past the name fence](6353-a-later-version-passed-the-name-fence.md)
+- [6354: `status` called a cluster healthy beside an alarm of loss (K6)](6354-status-was-healthy-beside-an-alarm.md)

@@ -297,3 +297,5 @@ Each entry records one design decision: the problem, the options with their numb
 - [5200: Trainers delete last, and take the rows back last](5200-trainers-save-and-load-in-order.md)
 - [5201: An optimizer and its schedulers are loaded as one](5201-an-optimizer-and-its-scheduler-are-one.md)
 - [5230: Two refusals stay, after a second reading](5230-two-refusals-that-stay.md)
+- [6350: A suspended lifetime is a part of the definition](6350-a-suspended-lifetime.md)
+- [6351: Four limits that stay (K1, K3, K4, K18)](6351-four-limits-that-stay.md)

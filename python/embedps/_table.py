@@ -263,8 +263,8 @@ class Table:
                 The optimizer's state stays. Rows that are too old or too many for the lifetime are deleted.
             optimizer: Several settings at once, in an optimizer of the table's own kind.
             lifetime: Likewise. `Lifetime()` turns all of it off.
-            evict_at_random: Lets a first `max_rows` evict rows of a table without an expiry. Such a table has
-                not recorded which rows are cold.
+            evict_at_random: Lets `max_rows` evict rows of a table that does not know which are cold, because
+                it has not been trained with an expiry or a `max_rows`.
 
         Raises:
             ValueError: `optimizer` or `lifetime` would also change a setting that it leaves out, or take back

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster, StartCluster
+from cluster import PATIENCE_S, StartCluster
 from old.make_sample import TRAINED
 from test_changes_made_once import on_another_machine, run_until_it_shows
 from test_old_releases import open_folders, unpack
@@ -35,18 +35,4 @@ def test_no_push_is_saved_in_a_swapped_out_table_before_finalize(
     with cluster.connect() as operator, suppress(embedps.PushError), cluster.connect() as worker:
         (table := worker.table("live", 1)).push([7], np.ones((1, 1), np.float32)).result(PATIENCE_S)
         operator.rename_table(operator.clone_table("live", "next"), "live", swap=True)
-        assert table.push([7], np.ones((1, 1), np.float32)).exception(PATIENCE_S)
-
-
-@pytest.mark.open_bug(
-    "A worker that has changed a table since a rename can push to it after its name has gone"
-)
-def test_no_push_is_saved_once_the_name_has_gone_though_the_worker_has_set_a_rate(
-    cluster: Cluster, client: embedps.Client, name: str
-) -> None:
-    with suppress(embedps.PushError, embedps.TableNotFound), cluster.connect() as worker:
-        (table := worker.table(name, 1)).push([7], np.ones((1, 1), np.float32)).result(PATIENCE_S)
-        client.rename_table(name, f"{name}-old")
-        table.set_lr(0.5)
-        client.rename_table(client.table(f"{name}-next", 1), name)
         assert table.push([7], np.ones((1, 1), np.float32)).exception(PATIENCE_S)

@@ -97,6 +97,7 @@ def test_rows_that_five_replicas_have_lost_expire_a_lifetime_after_the_load(
     began = time.monotonic()
     cluster.run("recover", "--yes", "--from", path)
     assert values(cluster) == {1}
+    cluster.run("tables", "confirm", "counts")
     eventually(lambda: values(cluster) != {1}, "the rows to expire", PATIENCE_S + lifetime_s)
     assert time.monotonic() - began > lifetime_s
     cluster.wait_healthy()

@@ -100,7 +100,9 @@ def test_a_lifetime_that_was_lifted_deletes_no_rows(
     assert cluster.status()["unconfirmed"] == ([] if keeps_lifted else ["t"])
     if not keeps_lifted:
         assert "tables confirm" in cluster.run("status", check=False).stdout
-        cluster.run("tables", "confirm", "t")
+        # The other line had no lifetime, and nothing has been trained since.
+        assert "at random" in cluster.run("tables", "confirm", "t", check=False).stderr
+        cluster.run("tables", "confirm", "t", "--evict-at-random")
         eventually(lambda: rows(cluster, sound) <= 1500, "the lifetime to hold")
         assert cluster.status()["unconfirmed"] == []
 
@@ -132,12 +134,12 @@ def test_a_bound_that_the_rollback_undid_deletes_no_later_rows(
     with cluster.connect() as client:
         table = client.table("t", timeout=PATIENCE_S)
         assert values(table, near) == {1} and 'UNCONFIRMED: "t"' in plan
+        fill(table, near)
         table.alter(lifetime=embedps.Lifetime(max_rows=4000), timeout=PATIENCE_S)
     eventually(lambda: rows(cluster, near) <= 2000, "an alter to count as a confirmation")
     assert cluster.status()["unconfirmed"] == []
 
 
-@pytest.mark.open_bug("`recover` of the catalog can forget recent decisions")
 @pytest.mark.parametrize("has_lost_disks", [False, True], ids=["old disks", "one survivor"])
 def test_an_alter_that_no_disk_remembers_costs_no_rows(
     start_cluster: StartCluster, has_lost_disks: bool
@@ -162,10 +164,13 @@ def test_an_alter_that_no_disk_remembers_costs_no_rows(
         reboot_onto(old_disks)
         cluster.wait_healthy()
 
-    cluster.run("recover", "--yes", *([] if has_lost_disks else ["--force", "all"]))
+    plan = cluster.run("recover", "--yes", *([] if has_lost_disks else ["--force", "all"])).stdout
     with cluster.connect() as client:
         fill(table := client.table("t", timeout=PATIENCE_S), 0)
         assert values(table, 0) == {1}
+    assert 'UNCONFIRMED: "t".' in plan and cluster.status()["unconfirmed"] == ["t"]
+    cluster.run("tables", "confirm", "t")
+    eventually(lambda: rows(cluster, 0) <= 2000, "the lifetime to hold")
 
 
 def test_a_namesake_with_more_rows_does_not_take_the_kept_lines_name(start_cluster: StartCluster) -> None:

@@ -100,9 +100,6 @@ def test_the_files_go_once_the_child_answers_again(start_cluster: StartCluster) 
     eventually(lambda: not any((away.data / "aside").iterdir()), "the files to go")
 
 
-@pytest.mark.open_bug(
-    "`recover` does not list a shard's files from before a split once the shard has gone on without them"
-)
 @pytest.mark.parametrize("is_late", [False, True], ids=["control", "back after the recover"])
 def test_recover_names_the_files_that_have_a_childs_rows(start_cluster: StartCluster, is_late: bool) -> None:
     cluster = start_cluster(9, shards=1, init_arguments=["--grace", "10m"])
@@ -115,6 +112,8 @@ def test_recover_names_the_files_that_have_a_childs_rows(start_cluster: StartClu
         cluster.run("recover", "--yes", "--from", path)
         reboot_onto(old_disk)
     eventually(lambda: keepers(cluster) == {away.address}, "the alarm")
+
+    assert "has the rows of shard 1" in cluster.status()["alarms"][0]
 
     # As docs/reference/recover.md says: `--force SHARD`, and then name the files with `--keep`.
     plan = cluster.run("recover", "--force", "1", check=False).stdout

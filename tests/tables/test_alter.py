@@ -1,5 +1,7 @@
 """Tables are altered and renamed while workers go on with them, or restart with the definitions they know."""
 
+import contextlib
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
@@ -65,6 +67,37 @@ def test_a_first_max_rows_evicts_at_random_only_if_that_is_asked_for(
     table.alter(max_rows=None)
     cluster.run("tables", "alter", name, "--max-rows=5000", "--evict-at-random")
     assert table.stats()["rows"] <= 5000
+
+
+@pytest.mark.parametrize("first", [{"expire_after": 3600}, {"max_rows": 50_000}], ids=["expiry", "higher"])
+def test_a_table_that_has_just_got_a_lifetime_evicts_only_once_it_is_trained(
+    client: embedps.Client, name: str, first: dict
+) -> None:
+    (table := client.table(name, 1)).load(np.ones((10_000, 1)))
+    table.alter(**first)
+    with pytest.raises(ValueError, match=r"10000 rows .* at random.* train it"):
+        table.alter(max_rows=5000)
+    assert table.stats()["rows"] == 10_000
+
+    hot, stop = np.arange(1000), threading.Event()
+
+    def train() -> None:
+        while not stop.is_set():
+            table.push(hot, np.zeros((1000, 1), np.float32)).result(PATIENCE_S)
+
+    def lower() -> bool:
+        with contextlib.suppress(ValueError):
+            table.alter(max_rows=5000)
+        return table.lifetime.max_rows == 5000
+
+    with ThreadPoolExecutor() as pool:
+        training = pool.submit(train)
+        try:
+            eventually(lower, "the table to learn which rows are cold")
+        finally:
+            stop.set()
+        training.result()
+    assert table.stats()["rows"] <= 5000 and table.pull(hot).all()
 
 
 def test_a_worker_that_restarts_gets_the_table_as_it_is(
@@ -180,6 +213,23 @@ def test_no_push_is_saved_in_a_table_whose_name_has_gone_to_another(
     client.table(name).push([7], ONE).result(PATIENCE_S)
     assert [it.pull([7]).item() for it in (table, client.table(name))] == [-1, -2]
     with pytest.raises(embedps.PushError):
+        client.flush()
+
+
+@pytest.mark.parametrize("change", ["set_lr", "another table"])
+def test_no_push_is_saved_once_the_name_has_gone_though_the_worker_has_seen_the_rename(
+    cluster: Cluster, client: embedps.Client, name: str, change: str
+) -> None:
+    table = client.table(name, 1)
+    with cluster.connect() as operator:
+        renamed = operator.rename_table(name, f"{name}-old")
+        table.set_lr(0.5) if change == "set_lr" else client.table(f"{name}-other", 1)
+        table.assign([7], ONE).result(PATIENCE_S)
+        operator.rename_table(operator.table(f"{name}-next", 1), name)
+        with pytest.raises((embedps.PushError, embedps.TableNotFound), match="another table"):
+            table.push([7], ONE).result(PATIENCE_S)
+        assert renamed.pull([7]).item() == 1
+    with contextlib.suppress(embedps.PushError):
         client.flush()
 
 

@@ -108,7 +108,11 @@ pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<
 }
 
 /// The other shards all of whose rows a state of this one has, because it is from before they were split off.
-fn heirs(map: &ClusterMap, shard: ShardId, tenancy: Option<Tenancy>) -> impl Iterator<Item = ShardId> {
+pub(crate) fn heirs(
+    map: &ClusterMap,
+    shard: ShardId,
+    tenancy: Option<Tenancy>,
+) -> impl Iterator<Item = ShardId> {
     let held = tenancy.map_or_else(|| map.first_range(shard), Tenancy::range);
     let held = held.filter(|it| map.ranges.of(shard).is_some_and(|own| own.first == it.first));
     let shares = held.into_iter().flat_map(|it| map.ranges.shares(it)).skip(1);

@@ -26,7 +26,7 @@ pub struct Lines {
     pub parked: BTreeMap<TableId, Table>,
     /// The kept line's tables that another has with a different name, rate or setting.
     pub overruled: BTreeSet<String>,
-    /// The tables whose lifetime in the kept line is stricter than in another.
+    /// The tables whose lifetime in the kept line is stricter than in another, or may be stricter than a lost `alter` has made it.
     pub unconfirmed: BTreeSet<String>,
     /// The kept line's tables that another has dropped or replaced, so that its shards have freed their rows.
     pub emptied: BTreeSet<String>,
@@ -290,7 +290,7 @@ impl fmt::Display for Lines {
         tell(
             &self.unconfirmed,
             "UNCONFIRMED",
-            "The other line's shards expire and evict none of their rows until `embedps tables confirm`",
+            "An `alter` of their lifetimes may be undone, so they expire and evict no rows until `embedps tables confirm`",
         )?;
         tell(
             &self.emptied,

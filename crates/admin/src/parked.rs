@@ -55,7 +55,10 @@ impl Admin {
         let shows = |map: &ClusterMap| match ruling {
             Ruling::Adopt(table) => map.tables.in_place(table.id).is_some_and(|it| it.name == table.name),
             Ruling::Discard(id) => map.rulings.discarded.contains(id),
-            Ruling::Confirm(id) => map.rulings.confirmed.contains(id) || map.tables.has_dropped(*id),
+            Ruling::Confirm(id) => map
+                .tables
+                .get(*id)
+                .is_none_or(|it| it.spec.suspended.is_none() && map.rulings.confirmed.contains(id)),
             Ruling::AcceptGaps(id) => map.rulings.with_gaps.contains(id) || map.tables.has_dropped(*id),
         };
         let deadline = Instant::now() + CATALOG_PATIENCE;

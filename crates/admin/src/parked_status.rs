@@ -119,7 +119,8 @@ pub(crate) fn unconfirmed(map: &ClusterMap, reports: &Reports) -> Vec<String> {
     let listed =
         spared.filter_map(|own| map.tables.in_place(own.id).filter(|it| it.spec.is_stricter_than(&own.spec)));
     let open = listed.filter(|it| !map.rulings.confirmed.contains(&it.id));
-    BTreeSet::from_iter(open.map(|table| table.name.clone())).into_iter().collect()
+    let suspended = map.tables.visible().filter(|it| !it.spec.suspended.is_none());
+    BTreeSet::from_iter(open.chain(suspended).map(|table| table.name.clone())).into_iter().collect()
 }
 
 fn quoted(names: Vec<&String>) -> String {
@@ -138,7 +139,7 @@ pub(crate) fn problems(parked: &[ParkedTable], unconfirmed: &[String]) -> Vec<St
         }),
         (!unconfirmed.is_empty()).then(|| {
             format!(
-                "some shards expire and evict nothing in {}, since `recover` has kept a stricter lifetime than they had. \
+                "some shards expire and evict nothing in {}, since `recover` may have undone an `alter` of the lifetime. \
                  Run `embedps tables confirm`, or `alter`",
                 quoted(unconfirmed.iter().collect())
             )

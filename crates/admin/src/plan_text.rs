@@ -167,8 +167,7 @@ impl Restart {
             ),
             _ if self.shard == ShardId::CATALOG => format!(
                 "start anew on {node}, from the newest map of the line that is kept.\n    \
-                 MAY LOSE: later changes of tables. A shard parks the tables that this map lacks.\n    \
-                 A later `alter` that no shard knows of is undone, and the old lifetime then deletes rows."
+                 MAY LOSE: later changes of tables. A shard parks the tables that this map lacks."
             ),
             Source::Replica(_) if self.forked => format!(
                 "start anew from the replica on {node}.\n    \
@@ -265,6 +264,12 @@ impl fmt::Display for RecoveryPlan {
             }
             if let Some(tables) = lacked_tables(self.restarts.iter().filter(|it| it.is_on_old_disks)) {
                 writeln!(f, "LEFT REFUSED, until it is restored or cloned again: {tables}.")?;
+            }
+            if self.restarts.iter().any(|it| it.shard == ShardId::CATALOG) && !self.guards_lifetimes {
+                writeln!(
+                    f,
+                    "A later `alter` that no shard knows of is undone, and the old lifetime then deletes rows."
+                )?;
             }
             write!(f, "{}", self.lines)?;
             let mut counted = self.restarts.iter().filter(|it| {

@@ -10,10 +10,10 @@ use std::sync::Arc;
 
 use bytesize::ByteSize;
 use embedps_protocol::disk::AsideId;
-use embedps_protocol::{Address, Answer, ClusterId, ClusterMap, Doubt, Level, Op, ShardId};
+use embedps_protocol::{Address, Answer, ClusterId, ClusterMap, Doubt, History, Level, Op, Relic, ShardId};
 use serde::{Serialize, Serializer};
 
-use crate::group::{Group, groups, sorted};
+use crate::group::{Group, groups, heirs, sorted};
 use crate::ownership::settle;
 use crate::words::{columns, group_names, listed};
 use crate::{Admin, Error, Reports};
@@ -32,6 +32,10 @@ pub struct SetAsideStatus {
     pub bytes: Option<u64>,
     /// Whether they are of a shard that the map has lost, and that `recover` would take back.
     pub owns_rows: bool,
+    /// The shards that have been split off since, and whose rows they have too.
+    pub heirs: Vec<ShardId>,
+    /// Whether they may show a loss of which no `recover` has told the operator.
+    pub is_unexplained: bool,
     #[serde(skip)]
     id: AsideId,
 }
@@ -47,16 +51,39 @@ pub(crate) fn set_aside(map: &ClusterMap, reports: &Reports) -> Vec<SetAsideStat
     let settled = LazyCell::new(|| settle(map, reports));
     let owns_rows = |shard| map.ranges.of(shard).is_none() && settled.ranges.of(shard).is_some();
     let all = reports.iter().flat_map(|(node, report)| {
-        report.set_aside.iter().map(|it| SetAsideStatus {
-            node: node.clone(),
-            shard: it.shard,
-            doubt: it.doubt,
-            bytes: it.bytes,
-            owns_rows: it.shard.is_some_and(owns_rows),
-            id: it.id,
+        report.set_aside.iter().map(|it| {
+            // A replica's own checkpoint is reported too.
+            let is_vacant = !report.replicas.iter().any(|own| Some(own.shard) == it.shard && own.whole);
+            let is_meant =
+                |relic: &&Relic| Some(relic.shard) == it.shard && (relic.is_set_aside || is_vacant);
+            let relics = || report.relics.iter().filter(is_meant);
+            let heirs = relics().flat_map(|relic| heirs(map, relic.shard, relic.tenancy));
+            let is_given_up = relics().next().is_some() && relics().all(|it| is_given_up(map, it));
+            SetAsideStatus {
+                node: node.clone(),
+                shard: it.shard,
+                doubt: it.doubt,
+                bytes: it.bytes,
+                owns_rows: it.shard.is_some_and(owns_rows),
+                heirs: BTreeSet::from_iter(heirs).into_iter().collect(),
+                // The members halt if they lack a push of a damaged log, and only `recover` abandons a child that has rows.
+                is_unexplained: matches!(it.doubt, Doubt::Unconfirmed | Doubt::Unreadable) && !is_given_up,
+                id: it.id,
+            }
         })
     });
     all.collect()
+}
+
+/// Whether `recover` has since restarted a group whose rows these are, and so has said what that may lose.
+fn is_given_up(map: &ClusterMap, relic: &Relic) -> bool {
+    let has_gone_on =
+        |shard| map.placement(shard).is_some_and(|it| it.members.history.replaces(relic.history.id));
+    let is_restarted = |heir| {
+        map.placement(heir)
+            .is_some_and(|it| History::has_begun_between(relic.position.index, it.members.index))
+    };
+    has_gone_on(relic.shard) || heirs(map, relic.shard, relic.tenancy).any(is_restarted)
 }
 
 fn reason(files: &SetAsideStatus) -> &'static str {
@@ -87,6 +114,11 @@ pub(crate) fn alarms(map: &ClusterMap, reports: &Reports) -> Vec<String> {
         let nodes = sorted(files.iter().map(|it| &it.node));
         let shards = Vec::from_iter(BTreeSet::from_iter(files.iter().filter_map(|it| it.shard)));
         let what = if shards.is_empty() { "a log".into() } else { format!("a replica of {}", group_names(&shards)) };
+        let heirs = Vec::from_iter(BTreeSet::from_iter(files.iter().flat_map(|it| &it.heirs).copied()));
+        let remark = match heirs.is_empty() {
+            true => String::new(),
+            false => format!(" It also has the rows of {}, from before a split.", group_names(&heirs)),
+        };
         let advice = match owns_rows {
             true => "Run `embedps recover`, which takes it back",
             false => {
@@ -94,7 +126,7 @@ pub(crate) fn alarms(map: &ClusterMap, reports: &Reports) -> Vec<String> {
                  can do without it"
             }
         };
-        format!("{}: {what} is SET ASIDE, because {reason}. {advice}", listed(&nodes))
+        format!("{}: {what} is SET ASIDE, because {reason}.{remark} {advice}", listed(&nodes))
     });
     let early = Some(nodes_without_details(reports)).filter(|it| !it.is_empty()).map(|nodes| {
         format!(
@@ -156,15 +188,10 @@ impl Purge {
                 && settled.ranges == map.ranges
                 && group.voters().all(|(_, replica)| replica.lost_tables.is_empty())
         };
-        let has_rows_in = |heir: &Group, files: &SetAsideStatus| {
-            heir.ancestral
-                .iter()
-                .any(|(node, relic)| **node == files.node && Some(relic.shard) == files.shard)
-        };
         // A log has entries of every shard, and an abandoned child has rows of whichever owns its range now.
         let is_needless = |it: &SetAsideStatus| match it.shard.and_then(|shard| groups.get(&shard)) {
             Some(group) => {
-                is_sound(group) && groups.values().filter(|heir| has_rows_in(heir, it)).all(is_sound)
+                is_sound(group) && it.heirs.iter().filter_map(|heir| groups.get(heir)).all(is_sound)
             }
             None => groups.values().all(is_sound),
         };

@@ -137,10 +137,11 @@ pub(crate) fn pick(group: &Group, offer: &Offer, earlier: &[Remains]) -> (Pick, 
     let has_halted = group.halted().next().is_some();
     let contains = |one: &Candidate, other: &Candidate| one.contains(other, has_halted);
     let mut all = gather(group, earlier);
-    // The shard's own rows are later than any ancestor's, unless `recover` has once done without those.
-    if all.iter().any(|it| it.competes() && it.ancestor.is_none()) {
-        all.retain(|it| it.ancestor.is_none() || offer.keep == Some(it.name()));
-    }
+    // The shard's own rows have gone on from its ancestor's, unless `recover` has once done without those.
+    let own = Vec::from_iter(all.iter().filter(|it| it.competes() && it.ancestor.is_none()).cloned());
+    all.retain(|it| {
+        it.ancestor.is_none() || offer.keep == Some(it.name()) || !own.iter().any(|own| own.contains(it))
+    });
     let snapshot = offer.snapshot.as_ref().map(Candidate::Snapshot);
     let kept = offer.keep.as_deref().map(|name| match name {
         SNAPSHOT => snapshot,

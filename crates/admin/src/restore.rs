@@ -114,7 +114,7 @@ impl Admin {
             let old =
                 BTreeMap::from_iter(staged.map.vacated.iter().chain(old).map(|it| (&it.name, &it.spec)));
             let fit = |(name, spec, rate): &(String, TableSpec, Rate)| {
-                (name.clone(), old.get(name).map_or(*spec, |old| spec.fitted_to(old)), *rate)
+                (name.clone(), old.get(name).map_or(*spec, |old| spec.fitted_to(old).settled_by(old)), *rate)
             };
             let tables = tables.iter().map(fit).collect();
             staged.tell(RestoreStep::Begin { key, tables_version, tables }).await?;

@@ -24,7 +24,7 @@ use crate::{
 pub struct Status {
     /// Every shard, and the catalog, has a leader and all its replicas, caught up.
     pub healthy: bool,
-    /// It is healthy, every shard takes pushes, and there are no problems. `status --check` goes by this.
+    /// It is healthy, every shard takes pushes, and there is no problem and no unexplained alarm. `status --check` goes by this.
     pub well: bool,
     /// Some replica is still to be built or removed.
     pub moving: bool,
@@ -173,15 +173,19 @@ impl Status {
         });
 
         let takes_pushes = shards.iter().chain([&catalog]).all(|group| group.takes_pushes);
+        let set_aside = purge::set_aside(map, reports);
         Self {
             healthy,
-            well: healthy && takes_pushes && problems.is_empty(),
+            well: healthy
+                && takes_pushes
+                && problems.is_empty()
+                && !set_aside.iter().any(|it| it.is_unexplained),
             moving: groups.values().any(Group::is_moving),
             slowed,
             problems,
             warnings,
             alarms: purge::alarms(map, reports),
-            set_aside: purge::set_aside(map, reports),
+            set_aside,
             cluster: map.cluster.to_string(),
             map_version: map.version,
             replicas: map.settings.replicas,

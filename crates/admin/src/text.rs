@@ -75,6 +75,9 @@ impl Status {
                 "WITHOUT ITS CATALOG".into()
             }
             () if self.groups().any(|group| group.unknown) => "PARTLY OUT OF THIS COMMAND'S REACH".into(),
+            () if self.set_aside.iter().any(|it| it.is_unexplained) => {
+                "serving, but MAY HAVE LOST PUSHES".into()
+            }
             () if !self.well => "DEGRADED, with every shard serving".into(),
             () if self.slowed => "healthy, but SLOWED DOWN".into(),
             () => "healthy".into(),

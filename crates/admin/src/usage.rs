@@ -25,8 +25,20 @@ impl Admin {
     /// What `read` finds on the table's last page in each shard.
     pub async fn last_pages<T>(
         &self,
-        mut map: Arc<WorkerMap>,
+        map: Arc<WorkerMap>,
         table: TableId,
+        timeout: Duration,
+        read: fn(Page) -> T,
+    ) -> Vec<(ShardId, Result<T, Error>)> {
+        // Every page says it, and this one has hardly ever a row.
+        self.pages_at(map, Cursor { table, hash: u32::MAX }, timeout, read).await
+    }
+
+    /// The same for the page from this cursor.
+    pub async fn pages_at<T>(
+        &self,
+        mut map: Arc<WorkerMap>,
+        from: Cursor,
         timeout: Duration,
         read: fn(Page) -> T,
     ) -> Vec<(ShardId, Result<T, Error>)> {
@@ -34,8 +46,7 @@ impl Admin {
         loop {
             let ask = async |shard| {
                 let mut scan = self.scan(map.clone(), shard, timeout.saturating_sub(began.elapsed())).await?;
-                // Every page says it, and this one has hardly ever a row.
-                let bytes = scan.page(Cursor { table, hash: u32::MAX }).await?;
+                let bytes = scan.page(from).await?;
                 Page::parse(&bytes).map(read).map_err(|error| Error::Invalid(error.to_string()))
             };
             let asks = Vec::from_iter(map.shard_ids().map(async |shard| (shard, ask(shard).await)));

@@ -9,8 +9,8 @@ use embedps_client::Subject;
 use embedps_export::{Cloned, Job, Target};
 use embedps_net::Credentials;
 use embedps_table::{
-    Admission, Alteration, Aspects, Capacity, Eviction, Optimizer, Rate, StateStorage, Storage, Table,
-    TableSpec, Wire,
+    Admission, Alteration, Aspects, Capacity, Eviction, Occupancy, Optimizer, Portion, Rate, StateStorage,
+    Storage, Suspension, Table, TableSpec, Wire,
 };
 
 use crate::options::{Cluster, duration};
@@ -52,16 +52,22 @@ enum Action {
         /// Accept initial values on the shards that do not hold it
         #[arg(long)]
         empty: bool,
+        /// Let --max-rows evict rows, although a parked table does not know which are cold
+        #[arg(long, requires = "max_rows")]
+        evict_at_random: bool,
         #[command(flatten)]
         settings: Settings,
     },
-    /// Let all shards apply a table's expiry and max_rows, where `recover` has kept stricter ones than they had
+    /// Let all shards apply a table's expiry and max_rows, which `recover` has left unconfirmed
     Confirm {
         /// The table's name
         name: String,
         /// Instead, accept initial values on the shards that refuse the table because they have lost its rows
         #[arg(long)]
         empty: bool,
+        /// Let max_rows evict rows even if the table does not know yet which are cold
+        #[arg(long, conflicts_with = "empty")]
+        evict_at_random: bool,
     },
     /// Change a table's settings while it is trained; those left out stay
     Alter {
@@ -69,7 +75,7 @@ enum Action {
         name: String,
         #[command(flatten)]
         settings: Settings,
-        /// Let --max-rows evict rows of a table without a lifetime, which does not know the cold ones from the warm
+        /// Let --max-rows evict rows even if the table does not know yet which are cold
         #[arg(long, requires = "max_rows")]
         evict_at_random: bool,
     },
@@ -152,13 +158,22 @@ pub(crate) async fn run(Tables { cluster, timeout, action }: Tables) -> Outcome 
             let ParkedTable { id, last_name, .. } = owner(connection.cluster)?.discard(&name).await?;
             show(format_args!("The parked table {id}, which was {last_name:?}, has been dropped.\n"))
         }
-        Action::Adopt { parked, new_name, empty, settings } => {
+        Action::Adopt { parked, new_name, empty, evict_at_random, settings } => {
             let admin = owner(connection.cluster)?;
             let (map, parked) = admin.find_parked(&parked).await?;
             let mut table = parked.table.clone();
             let alteration =
                 Alteration { aspects: settings.aspects(), model: settings.apply(table.present_spec())? };
             table.spec = alteration.apply(&table.spec)?;
+            let fits =
+                Occupancy::new(&table.spec, map.seed, Portion::ALL).is_none_or(|it| it.holds(parked.rows));
+            if !fits && !evict_at_random {
+                return Err(format!(
+                    "that max_rows could evict some of the {} rows at random, since a parked table does not record which are cold. \
+                     Give a higher one, train the table for a while and then lower it; or add --evict-at-random",
+                    parked.rows
+                ).into());
+            }
             table.rate = settings.lr.map_or(table.rate, Rate::chosen);
             table.name = new_name.unwrap_or(table.name);
             let lasts = table.spec.expire_after_s.is_none() && table.spec.capacity.is_none();
@@ -171,15 +186,15 @@ pub(crate) async fn run(Tables { cluster, timeout, action }: Tables) -> Outcome 
             admin.rule(map, &parked.adoption(table, empty)?).await?;
             show(done)
         }
-        Action::Confirm { name, empty: true } => {
+        Action::Confirm { name, empty: true, .. } => {
             owner(connection.cluster)?.confirm(&name, true).await?;
             show(format_args!(
                 "All shards serve {name:?}, with initial values for any rows that they have lost.\n"
             ))
         }
-        Action::Confirm { name, empty: false } => {
-            owner(connection.cluster)?.confirm(&name, false).await?;
-            show(format_args!("The lifetime of {name:?} has been confirmed.\n"))
+        Action::Confirm { name, empty: false, evict_at_random } => {
+            Credentials::from_env()?.require_owner()?;
+            connection.run(async |job| confirm(job, &name, evict_at_random).await).await
         }
         Action::Drop { name, parked: false, id } => {
             connection.run(async |job| drop_table(job, &name, id).await).await
@@ -212,6 +227,17 @@ fn owner(cluster: Cluster) -> Outcome<Admin> {
     cluster.admin()
 }
 
+async fn confirm(job: &Job<'_>, name: &str, evicts_at_random: bool) -> Outcome<String> {
+    if !evicts_at_random {
+        let table = job.client.open_table(name, job.patience).await?;
+        embedps_export::check_ranks(job, &table, &table.spec.confirm())
+            .await
+            .map_err(|error| format!("{error:#}"))?;
+    }
+    job.admin.confirm(name, false).await?;
+    Ok(format!("The lifetime of {name:?} has been confirmed."))
+}
+
 async fn alter(job: &Job<'_>, name: &str, settings: &Settings, evicts_at_random: bool) -> Outcome<String> {
     let Job { client, patience, .. } = job;
     if settings.aspects() == Aspects::NONE {
@@ -220,7 +246,7 @@ async fn alter(job: &Job<'_>, name: &str, settings: &Settings, evicts_at_random:
     if settings.max_rows.is_some() && !evicts_at_random {
         let table = client.open_table(name, *patience).await?;
         let altered = settings.apply(table.spec)?;
-        embedps_export::check_first_capacity(job, &table, &altered)
+        embedps_export::check_alteration(job, &table, &altered)
             .await
             .map_err(|error| format!("{error:#}"))?;
     }
@@ -309,6 +335,10 @@ impl Settings {
             expire_after_s: self.expire_after.map_or(old.expire_after_s, seconds),
             capacity: max_rows.map(|max_rows| Capacity { max_rows, evict }),
             wire: self.wire.unwrap_or(old.wire),
+            suspended: Suspension {
+                expiry: old.suspended.expiry && self.expire_after.is_none(),
+                capacity: old.suspended.capacity && self.max_rows.is_none(),
+            },
             ..old.with_lr(self.lr.unwrap_or(old.optimizer.lr()))
         })
     }

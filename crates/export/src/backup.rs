@@ -132,8 +132,8 @@ impl SnapshotBackup {
         for (table, held) in self.pair(map, tables).filter_map(|(it, held)| Some((it, held?))) {
             // A split, a restore or an `alter` may have left some pools above their share. Only a lowered capacity evicts.
             let rows = counts.get(&*held.table).map_or(0, |rows| held.definition.max_rows().min(*rows));
-            let spares_rows =
-                map.level >= Level::SECOND && table.spec.capacity.is_some_and(|it| rows <= it.max_rows);
+            let spares_rows = map.level >= Level::SECOND
+                && table.spec.applied_capacity().is_some_and(|it| rows <= it.max_rows);
             by_name.entry(&held.table).or_default().push(Heir { table, held, spares_rows });
         }
         self.snapshot.tables().iter().map(|held| by_name.remove(&held.table).unwrap_or_default()).collect()

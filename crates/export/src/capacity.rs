@@ -1,5 +1,4 @@
 //! Whether the rows of an import or of `Table.load` fit into a table's `max_rows`. It is asked before the first is written.
-//! Likewise whether a table's rows fit into the first `max_rows` that it is given.
 //!
 //! A table evicts pool by pool, so it goes by the very IDs and not by their number. Rows that workers add meanwhile may still
 //! evict some, as they would just after the load.
@@ -72,8 +71,9 @@ impl Distinct {
 }
 
 impl Demand {
-    /// `None` for a table without a capacity.
+    /// `None` for a table that evicts nothing.
     pub(crate) fn new(map: &WorkerMap, spec: &TableSpec) -> Option<Self> {
+        spec.applied_capacity()?;
         let (own, all) = (Distinct::new(map, spec)?, Distinct::new(map, spec)?);
         Some(Self { routing: map.routing.clone(), spec: *spec, own, all })
     }
@@ -123,30 +123,4 @@ pub async fn check_load(job: &Job<'_>, table: &Table, ids: &[u64]) -> Result<()>
     demand.add(ids)?;
     job.client.settle(job.while_serving()).await?;
     demand.check(job, Some(table), Keep::Own).await.map(drop)
-}
-
-/// Fails with [`Error::Invalid`] if the table has kept no record of its rows' use, and this definition would evict some.
-pub async fn check_first_capacity(job: &Job<'_>, table: &Table, altered: &TableSpec) -> Result<()> {
-    if table.spec.capacity.is_some() || table.spec.expire_after_s.is_some() || altered.capacity.is_none() {
-        return Ok(());
-    }
-    let (shards, mut rows, mut fits) =
-        (job.admin.usage(job.client.map(), table.id, job.patience).await, 0, true);
-    let map = job.client.map();
-    for (shard, usage) in shards {
-        let (held, portion) = (usage?.rows, map.ranges.of(shard).map_or(Portion::NONE, Portion::from));
-        rows += held;
-        fits &= held == 0 || Occupancy::new(altered, map.seed, portion).is_some_and(|it| it.holds(held));
-    }
-    ensure!(
-        fits,
-        Error::Invalid(format!(
-            "a max_rows of {} could evict some of the {rows} rows of table {:?} at random, since a table without a lifetime does not \
-             record which are cold. First give it a higher max_rows or an expire_after, and train it for a while; or accept that with \
-             evict_at_random=True, or --evict-at-random",
-            altered.max_rows(),
-            table.name
-        ))
-    );
-    Ok(())
 }

@@ -284,7 +284,8 @@ fn name_is_taken(Table { name, .. }: &Table) -> String {
 
 /// A job that restores at each start would otherwise lose a limit that an operator has added, and nobody would know.
 fn undone_alteration(old: &Table, new: &Table) -> Option<String> {
-    (old.spec.is_like(&new.spec) && new.spec.with(old.spec.altered, &old.spec) != new.spec).then(|| {
+    let kept = TableSpec { suspended: new.spec.suspended, ..new.spec.with(old.spec.altered, &old.spec) };
+    (old.spec.is_like(&new.spec) && kept != new.spec).then(|| {
         format!("table {:?} was altered, and now has the snapshot's definition again; alter it anew if you need that", new.name)
     })
 }

@@ -10,7 +10,8 @@
 //! Level 3 adds [`Op::KeyedEdit`], [`Op::CreateTables`], [`Op::FreshWorkerMap`], [`RestoreStep::Replace`], and a definition's
 //! [unaltered settings](TableSpec::unaltered). Earlier programs and levels get definitions without those.
 //!
-//! Level 4 adds a table's [fence](Table::fence). Earlier workers get tables without it.
+//! Level 4 adds a table's [fence](Table::fence) and [suspended lifetimes](TableSpec::suspended). Earlier workers get tables without those.
+//! A push to a table with a fence may say that it [uses a former name](embedps_table::PushVersion).
 //! It also adds [`Change::StagedBy`], which the catalog's log derives from a team's restore.
 
 use std::sync::Arc;
@@ -24,6 +25,7 @@ impl Level {
     /// The least that has tables with all these definitions.
     pub fn of_specs<'a>(specs: impl IntoIterator<Item = &'a TableSpec>) -> Self {
         let of = |spec: &TableSpec| match spec.state {
+            _ if !spec.suspended.is_none() => Self::FOURTH,
             _ if !spec.unaltered.is_empty() => Self::THIRD,
             StateStorage::Float32 => Self::FIRST,
             _ => Self::SECOND,
@@ -233,7 +235,7 @@ impl Answer {
 
 fn adapt_table(table: &mut Table, level: Level) {
     if level < Level::FOURTH {
-        table.fence = Default::default();
+        (table.fence, table.spec.suspended) = Default::default();
     }
     if level < Level::THIRD {
         table.spec.coarsen_marks();

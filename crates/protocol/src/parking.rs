@@ -3,7 +3,8 @@
 //! `embedps recover` keeps one line of maps, and merges nothing into it. A shard may have followed another line, and may return long
 //! after that command. So each shard decides for itself: it drops a table only for a map that descends from the one that it has
 //! the table from. Any other table that the map lacks is [parked](Doubt::Parked), and a stricter lifetime stays
-//! [unconfirmed](Doubt::Unconfirmed). Only a [`Ruling`] of the operator ends such a doubt.
+//! [unconfirmed](Doubt::Unconfirmed). Only a [`Ruling`] of the operator ends such a doubt. If `recover` sees that an `alter` may be
+//! lost, it also [suspends](embedps_table::Suspension) the lifetime in the map itself.
 //!
 //! A tombstone proves nothing here. The other line may have trained the table further, or have given its ID to another.
 
@@ -46,8 +47,13 @@ impl ClusterMap {
         for table in &own.tables {
             let listed = find(table.id);
             let Some(doubt) = self.doubt_about(table, listed, descends) else { continue };
-            let kept = if doubt == Doubt::Unconfirmed { listed.unwrap_or(table) } else { table };
-            tables.to_mut().put(kept.in_doubt(doubt));
+            let kept = match listed.filter(|_| doubt == Doubt::Unconfirmed) {
+                Some(it) if self.level >= Level::FOURTH => {
+                    Table { spec: it.spec.suspend(), ..it.in_doubt(doubt) }
+                }
+                other => other.unwrap_or(table).in_doubt(doubt),
+            };
+            tables.to_mut().put(kept);
         }
         tables
     }
@@ -107,18 +113,37 @@ impl ClusterMap {
                 discarded.push_back(*id);
                 discarded.drain(..discarded.len().saturating_sub(MAX_TABLES));
             }
-            Ruling::Confirm(id) => self.confirm(*id),
+            Ruling::Confirm(id) => {
+                self.confirm(*id);
+                if let Some(table) = self.tables.in_place(*id).filter(|it| !it.spec.suspended.is_none()) {
+                    self.tables.put(Table { spec: table.spec.confirm(), version, ..table.clone() });
+                }
+            }
             Ruling::AcceptGaps(id) => self.accept_gaps(*id),
         }
         self.tables.version = version;
     }
 
-    /// Call it after an edit. To alter a lifetime confirms it.
+    /// Call it after an edit. To alter a lifetime confirms it, unless only its admission changes.
     pub(crate) fn confirm_altered(&mut self, before: &TableSet, table: TableId, edit: &TableEdit) {
         let is_recovered = self.level >= Level::THIRD && self.catalog.members.history.first_index > 0;
         let is_of_lifetime = matches!(edit, TableEdit::Alter(alteration) if alteration.aspects.lifetime);
-        if is_recovered && is_of_lifetime && self.tables.version != before.version {
+        let is_of_admission = before.get(table).zip(self.tables.get(table)).is_some_and(|(old, new)| {
+            let (old, new) = (old.spec, new.spec);
+            let keeps_the_rest = (old.expire_after_s, old.capacity) == (new.expire_after_s, new.capacity);
+            self.level >= Level::FOURTH && keeps_the_rest && old.admission != new.admission
+        });
+        if is_recovered && is_of_lifetime && !is_of_admission && self.tables.version != before.version {
             self.confirm(table);
+        }
+    }
+
+    /// For `embedps recover`, once the tables have the first version of the new history: suspends what the order's tables have.
+    pub fn suspend_like(&mut self, ordered: &TableSet) {
+        let is_due = |it: &&mut Table| ordered.get(it.id).is_some_and(|it| !it.spec.suspended.is_none());
+        let version = self.tables.version;
+        for table in self.tables.tables.iter_mut().filter(is_due).filter(|it| it.staged.is_none()) {
+            (table.spec, table.version) = (table.spec.suspend(), version);
         }
     }
 

@@ -64,6 +64,9 @@ impl Price {
     /// What one table takes in such a replica, with so many rows there.
     pub fn of_table(spec: &TableSpec, portion: Portion, rows: u64) -> u64 {
         let row_bytes = match spec.capacity {
+            Some(_) if spec.suspended.capacity => {
+                spec.reserved_bytes(portion).max(spec.likely_memory_bytes(rows))
+            }
             Some(_) => spec.reserved_bytes(portion),
             None => spec.likely_memory_bytes(rows),
         };

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use embedps_table::{Portion, TableSet, TableSpec};
+use embedps_table::{Portion, Table, TableSet, TableSpec};
 
 use crate::snapshot::restores_crossed_by_renames;
 use crate::{Change, ClusterMap, LEDGER_INFIX, LEDGER_SPEC, Level, Prefix, RestoreStep, Team};
@@ -36,7 +36,7 @@ impl Prefix {
         let mut by_name = BTreeMap::<_, Reserved>::new();
         for table in tables.tables.iter().filter(|table| self.covers(&table.name)) {
             let own = Reserved {
-                unbounded_tables: table.spec.capacity.is_none().into(),
+                unbounded_tables: table.spec.applied_capacity().is_none().into(),
                 bytes: price(&table.spec),
             };
             let most = by_name.entry(&table.name).or_default();
@@ -140,8 +140,14 @@ impl ClusterMap {
             let allowed =
                 if self.quotas.get(prefix) == Some(max_bytes) { before } else { Reserved::default() };
             if after.unbounded_tables > allowed.unbounded_tables {
+                let is_open = |it: &Table| prefix.covers(&it.name) && it.spec.suspended.capacity;
+                let remark = if changed.tables.tables.iter().any(is_open) {
+                    ", and one that `recover` has left unconfirmed does not count until an `alter` names it"
+                } else {
+                    ""
+                };
                 return Err(format!(
-                    "under a quota, each table whose name begins with \"{prefix}\" needs a Lifetime with max_rows"
+                    "under a quota, each table whose name begins with \"{prefix}\" needs a Lifetime with max_rows{remark}"
                 ));
             } else if after > allowed && after.bytes > max_bytes.saturating_add(spare_bytes) {
                 return Err(format!(

@@ -63,6 +63,7 @@ pub enum Op {
         tag: PushTag,
         writer: Option<Box<WriterTag>>,
         claims: Claims,
+        /// A [`PushVersion`](embedps_table::PushVersion).
         tables_version: u64,
         #[serde(skip)]
         batch: Bytes,

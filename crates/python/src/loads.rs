@@ -35,7 +35,7 @@ pub(crate) async fn check_alteration(
     patience: Duration,
 ) -> PyResult<()> {
     let (table, job) = (client.map().tables.latest(opened).clone(), job(client, admin, patience));
-    let checked = embedps_export::check_first_capacity(&job, &table, &named.alteration(&table).model).await;
+    let checked = embedps_export::check_alteration(&job, &table, &named.alteration(&table).model).await;
     checked
         .map_err(|error| of_read("nothing was altered, since it is not known whether the rows fit", &error))
 }

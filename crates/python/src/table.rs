@@ -218,6 +218,7 @@ impl Definition<'_> {
             state: self.state.parse().map_err(PyValueError::new_err)?,
             altered: embedps_table::Aspects::NONE,
             unaltered: embedps_table::SettingSet::NONE,
+            suspended: embedps_table::Suspension::NONE,
         })
     }
 }

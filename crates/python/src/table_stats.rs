@@ -28,7 +28,7 @@ pub(crate) async fn table_stats(
         let (table, early) = tokio::join!(client.present_table(opened, left), early);
         let table = table?;
         let id = table.id;
-        let max_rows = table.spec.capacity.map_or(u64::MAX, |it| it.max_rows);
+        let max_rows = table.spec.max_rows();
         let usage = match early {
             Some((asked, usage @ (Ok(_) | Err(Error::Unavailable(_))))) if asked == id => usage,
             _ => usage(client, admin, table, timeout.saturating_sub(began.elapsed())).await,

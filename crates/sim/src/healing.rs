@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::time::Duration;
 
-use embedps_protocol::{Address, Answer, MAX_STALENESS, NodeState, Op, Phase, Placement, ShardId};
+use embedps_protocol::{Address, Answer, MAX_STALENESS, NodeState, Op, Phase, Placement, Ruling, ShardId};
 use embedps_table::Cursor;
 use tracing::info;
 
@@ -181,6 +181,13 @@ impl World {
             assert!(compared, "replicas give no digests: shard {shard}\n{}", self.picture());
         }
         if let Some(mortal) = self.map().and_then(|map| Some(map.tables.named(MORTAL)?.id)) {
+            // As the plan of a `recover` has told the operator to.
+            if let Some(map) =
+                self.map().filter(|map| map.tables.get(mortal).is_some_and(|it| it.spec.suspended.expiry))
+            {
+                let op = Op::Rule { tables_version: map.tables.version, ruling: Ruling::Confirm(mortal) };
+                self.insist("confirm", |world| world.leader(ShardId::CATALOG), &op);
+            }
             self.eventually(|world| {
                 let replicas = world.reports().into_values().flat_map(|report| report.replicas);
                 let left = replicas.map(|replica| replica.rows_of(mortal)).find(|rows| *rows > 0);

@@ -138,7 +138,8 @@ impl TableSpec {
         if discriminant(&self.optimizer) != discriminant(&other.optimizer) {
             excused = excused.without(SettingSet::of(Aspects { optimizer: true, ..Aspects::NONE }));
         }
-        Self { altered: other.altered, unaltered: other.unaltered, ..self.with_settings(excused, other) }
+        let Self { altered, unaltered, suspended, .. } = *other;
+        Self { altered, unaltered, suspended, ..self.with_settings(excused, other) }
     }
 
     /// The same, but with these aspects of `model`.

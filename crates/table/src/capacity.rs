@@ -59,12 +59,17 @@ impl Portion {
         let before = |hash: u128| ((hash * u128::from(whole)) >> u64::BITS) as u64;
         before(u128::from(self.last) + 1).saturating_sub(before(self.first.into()))
     }
+
+    /// About what all shards have together, if this one has so much.
+    pub fn whole_of(self, part: u64) -> u64 {
+        ((u128::from(part) << 32) / u128::from(self.of(1 << 32).max(1))).try_into().unwrap_or(u64::MAX)
+    }
 }
 
 impl TableSpec {
-    /// Without a capacity, the greatest number.
+    /// Without a capacity that is applied, the greatest number.
     pub fn max_rows(&self) -> u64 {
-        self.capacity.map_or(u64::MAX, |it| it.max_rows)
+        self.applied_capacity().map_or(u64::MAX, |it| it.max_rows)
     }
 
     /// What a shard can keep at most while its pools are above their parts, as after a restore. It is 0 without a capacity.
@@ -91,6 +96,6 @@ impl TableSpec {
 impl Table {
     /// Whether its pushes need no memory. What a restore is loading gives way to others, so that has none reserved.
     pub fn has_reserved_room(&self) -> bool {
-        self.present_spec().capacity.is_some() && self.staged.is_none()
+        self.spec.applied_capacity().is_some() && self.staged.is_none()
     }
 }

@@ -1,6 +1,6 @@
 //! What a shard notes on its own copy of a table, after `embedps recover` has kept another line of maps than the shard had followed.
 //!
-//! A table in doubt has no expiry and no `max_rows`, so it loses no row while it waits for the operator.
+//! A table in doubt applies no expiry and no `max_rows`, so it loses no row while it waits for the operator.
 //!
 //! The note is stored as the table's only former name, which no shard reads. No real name has a control character. So it needs no
 //! new level, and that matters: a cluster whose catalog has halted cannot finalize an upgrade. Release 0.4.0 would ignore the
@@ -8,7 +8,7 @@
 
 use std::mem::discriminant;
 
-use crate::{Alteration, Aspects, Table, TableId, TableSet, TableSpec};
+use crate::{Alteration, Aspects, Suspension, Table, TableId, TableSet, TableSpec};
 
 /// Why a shard's table is not as the map has it. The map's own tables are never in doubt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,7 +46,8 @@ impl Table {
 
     /// The same table, with that note and with no lifetime that deletes rows.
     pub fn in_doubt(&self, doubt: Doubt) -> Self {
-        let model = TableSpec { expire_after_s: None, capacity: None, ..self.spec };
+        let model =
+            TableSpec { expire_after_s: None, capacity: None, suspended: Suspension::NONE, ..self.spec };
         let spec = Alteration { aspects: Aspects::LIFETIME, model }.apply(&self.spec).unwrap_or(model);
         let notes = NOTES.iter().filter(|(it, _)| *it == doubt).map(|(_, text)| (*text).into());
         Self { spec, staged: None, former_names: notes.collect(), ..self.clone() }
@@ -72,7 +73,7 @@ impl Table {
 impl TableSpec {
     /// Whether its lifetime can delete a row that the other's keeps.
     pub fn is_stricter_than(&self, other: &Self) -> bool {
-        let expiry_s = |it: &Self| it.expire_after_s.map_or(u64::MAX, u64::from);
+        let expiry_s = |it: &Self| it.applied_expiry_s().map_or(u64::MAX, u64::from);
         expiry_s(self) < expiry_s(other) || self.max_rows() < other.max_rows()
     }
 }

@@ -15,6 +15,7 @@ const FOLLOWED: u64 = 1 << 32;
 const FOLLOWED_AFTER_USES: u64 = FOLLOWED + 1;
 const LAST: u64 = u64::MAX;
 const LAST_OF_SPARED: u64 = LAST - 1;
+const LAST_OF_UNRANKED: u64 = LAST - 2;
 
 /// A row as it is stored.
 pub(crate) struct Exported<'a> {
@@ -46,9 +47,14 @@ pub struct Page<'a> {
     pub next_hash: Option<u32>,
     /// On the last page of a scan: whether the shard is above its part of the capacity, and stays so until new rows come.
     pub is_spared: bool,
+    /// On a page from [`Self::RANKS_HASH`]: whether no row seems to be colder than another. Release 0.5.0 never says so.
+    pub is_unranked: bool,
 }
 
 impl<'a> Page<'a> {
+    /// A scan from here asks whether the rows are [unranked](Self::is_unranked), which takes a look at some thousands.
+    pub const RANKS_HASH: u32 = u32::MAX - 1;
+
     /// Reads what [`crate::Rows::scan`] wrote.
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         Self::split(bytes).and_then(|(page, rest)| rest.is_empty().then_some(page).ok_or(Malformed))
@@ -119,6 +125,7 @@ impl<'a> Page<'a> {
                 usage,
                 next_hash,
                 is_spared: next == LAST_OF_SPARED,
+                is_unranked: next == LAST_OF_UNRANKED,
             },
             rest,
         ))
@@ -126,8 +133,17 @@ impl<'a> Page<'a> {
 
     /// Sets [`Self::is_spared`] in what [`Self::write`] wrote.
     pub(crate) fn mark_spared(page: Bytes) -> Bytes {
+        Self::mark(page, LAST_OF_SPARED)
+    }
+
+    /// Likewise for [`Self::is_unranked`].
+    pub(crate) fn mark_unranked(page: Bytes) -> Bytes {
+        Self::mark(page, LAST_OF_UNRANKED)
+    }
+
+    fn mark(page: Bytes, next: u64) -> Bytes {
         match page.strip_prefix(&LAST.to_le_bytes()) {
-            Some(rest) => [&LAST_OF_SPARED.to_le_bytes(), rest].concat().into(),
+            Some(rest) => [&next.to_le_bytes(), rest].concat().into(),
             None => page,
         }
     }

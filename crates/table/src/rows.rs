@@ -315,7 +315,7 @@ impl Rows {
         self.reach(index);
         self.age_s = sweep.age_s;
         for (table, store) in self.tables.range_mut(..=self.live_to.table) {
-            let Some(after_s) = store.spec().expire_after_s else { continue };
+            let Some(after_s) = store.spec().applied_expiry_s() else { continue };
             let mut hashes = sweep.hashes(after_s);
             if *table == self.live_to.table {
                 hashes.end = hashes.end.min(self.live_to.hash.into());
@@ -344,8 +344,12 @@ impl Rows {
             &whole.first_rows(from.hash, max_bytes / encoded_row_bytes(spec)),
             false,
         );
+        if from.hash == Page::RANKS_HASH {
+            return if whole.is_unranked() { Page::mark_unranked(page) } else { page };
+        }
         let is_over = spec.capacity.is_some_and(|it| usage.rows > self.portion.of(it.max_rows));
-        if is_over && !self.shrinkings.contains_key(&from.table) { Page::mark_spared(page) } else { page }
+        let is_shrinking = self.shrinkings.contains_key(&from.table) && !spec.suspended.capacity;
+        if is_over && !is_shrinking { Page::mark_spared(page) } else { page }
     }
 
     /// Keeps these tables readable as they are now, after the entry at `index`. Each row that changes goes to the `spool`

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Admission, Aspects, Capacity, Eviction, Optimizer, TableSpec};
+use crate::{Admission, Aspects, Capacity, Eviction, Optimizer, Suspension, TableSpec};
 
 /// Its place in this list is stored, so new ones go at the end.
 #[derive(Clone, Copy)]
@@ -184,6 +184,10 @@ impl TableSpec {
             expire_after_s: pick(Setting::ExpireAfter).expire_after_s,
             capacity: pick(Setting::MaxRows).capacity.map(|it| Capacity { evict, ..it }),
             wire: pick(Setting::Wire).wire,
+            suspended: Suspension {
+                expiry: pick(Setting::ExpireAfter).suspended.expiry,
+                capacity: pick(Setting::MaxRows).suspended.capacity,
+            },
         }
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::spec_encoding::is_zero;
 use crate::store::Mark;
-use crate::{Aspects, Capacity, NameFence, Rate, SettingSet, StateStorage, Storage, Wire};
+use crate::{Aspects, Capacity, NameFence, Rate, SettingSet, StateStorage, Storage, Suspension, Wire};
 
 /// The most floats a row may have. With its state, it must fit the 16 bits that a section has for a width.
 pub const MAX_DIM: u32 = 8192;
@@ -162,6 +162,9 @@ pub struct TableSpec {
     /// The form of the optimizer's state for each weight on the servers.
     #[serde(default, skip_serializing_if = "StateStorage::is_float32")]
     pub state: StateStorage,
+    /// What of the lifetime waits for the operator, and deletes no row meanwhile.
+    #[serde(default, skip_serializing_if = "Suspension::is_none")]
+    pub suspended: Suspension,
 }
 
 /// Why a [`TableSpec`] cannot be used.
@@ -197,6 +200,7 @@ impl TableSpec {
             altered: Aspects::NONE,
             unaltered: SettingSet::NONE,
             state: StateStorage::Float32,
+            suspended: Suspension::NONE,
         }
     }
 
@@ -261,7 +265,12 @@ impl TableSpec {
         let layout = |spec: &Self| {
             let record = (spec.dim, spec.storage, spec.state, std::mem::discriminant(&spec.optimizer));
             let candidates = spec.admission.map(|rule| rule.candidates);
-            (record, candidates, spec.expire_after_s.is_some(), spec.capacity.map(|it| it.max_rows))
+            (
+                record,
+                candidates,
+                spec.expire_after_s.is_some(),
+                spec.capacity.map(|it| (it.max_rows, spec.suspended.capacity)),
+            )
         };
         layout(self) == layout(other)
     }

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Aspects, Capacity, NameFence, SettingSet, StateStorage, Storage, Table, TableSpec};
+use crate::{Aspects, Capacity, NameFence, SettingSet, StateStorage, Storage, Suspension, Table, TableSpec};
 
 #[derive(Serialize, Deserialize)]
 enum Tail {
@@ -25,6 +25,8 @@ enum Setting {
     State(StateStorage),
     /// Since level 3.
     Unaltered(SettingSet),
+    /// Since level 4.
+    Suspended(Suspension),
 }
 
 /// A table's `staged`, which is written as an `Option` unless it has former names or a fence too.
@@ -51,6 +53,7 @@ impl TableSpec {
             unless_zero(self.initial_accumulator).map(Setting::InitialAccumulator),
             Some(self.state).filter(|it| !it.is_float32()).map(Setting::State),
             Some(self.unaltered).filter(|it| !it.is_empty()).map(Setting::Unaltered),
+            Some(self.suspended).filter(|it| !it.is_none()).map(Setting::Suspended),
         ];
         let settings: Vec<_> = settings.into_iter().flatten().collect();
         match self.storage {
@@ -75,6 +78,7 @@ impl TableSpec {
                 Setting::InitialAccumulator(value) => self.initial_accumulator = value,
                 Setting::State(state) => self.state = state,
                 Setting::Unaltered(settings) => self.unaltered = settings,
+                Setting::Suspended(suspension) => self.suspended = suspension,
             }
         }
         self

@@ -92,11 +92,13 @@ impl Stripes {
         trim: Trim,
         keeps_counts: bool,
     ) {
-        let TableSpec { admission, expire_after_s, capacity, .. } = self.spec;
+        let TableSpec { admission, expire_after_s, capacity, suspended, .. } = self.spec;
         if spec.has_layout_of(&self.spec) && division == self.division {
             self.spec = spec;
             self.all().for_each(|mut store| store.spec = spec);
-        } else if (TableSpec { admission, expire_after_s, capacity, ..spec }).has_layout_of(&self.spec) {
+        } else if (TableSpec { admission, expire_after_s, capacity, suspended, ..spec })
+            .has_layout_of(&self.spec)
+        {
             let (bits, old_max_bits) = (self.count().ilog2(), self.max_bits());
             let are_counted = std::mem::replace(&mut self.division, division).is_some();
             self.spec = spec;

@@ -110,7 +110,8 @@ impl MapState {
     /// Likewise for a push, whose refusal is final. A shard that has yet to hear of a `recover` of the catalog can have a
     /// later version than a table's, and still lack that table.
     pub(super) fn tables_version_to_push(&self, tables: &[Table]) -> u64 {
-        self.tables_version(tables).max(self.recovered_tables_version)
+        let version = self.tables_version(tables).max(self.recovered_tables_version);
+        self.current.as_ref().map_or(version, |map| map.tables.push_version(tables, version).into())
     }
 
     /// That of the client's tables if this one is among them, or else 0.

@@ -73,12 +73,13 @@ impl Prefix {
 
     pub(super) fn confine(&self, op: &mut Op, tables: &TableSet) -> Admission {
         let named_version = if let Op::Pull { tables_version: version, .. }
-        | Op::Push { tables_version: version, .. }
         | Op::SetRate { version, .. }
         | Op::Restore(RestoreStep::Vacate { version, .. })
         | Op::EditTable { version, .. } = *op
         {
             version
+        } else if let Op::Push { tables_version, .. } = *op {
+            embedps_table::PushVersion::from(tables_version).tables_version
         } else if let Op::KeyedEdit(edit) = op {
             edit.version
         } else {

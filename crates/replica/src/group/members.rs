@@ -195,14 +195,16 @@ impl Replica {
         shown: (Claim, Option<Position>),
         body: &Body,
     ) -> bool {
-        // One that has gone its own way may still serve, and its node may never take the sender's map.
-        let lacks_map = self.is_parting() && !sender.may_vouch_for(cx, self.shard);
-        let must_wait = lacks_map || cx.awaits_heirs.contains(&self.shard);
+        let must_wait = !sender.may_vouch_for(cx, self.shard) || cx.awaits_heirs.contains(&self.shard);
         match self.parting.judge_note(view!(self, cx), &mut cx.out, &self.stage, from, shown, body) {
             Reaction::Read => return false,
             Reaction::Ignore => {}
-            // It will be dismissed again.
-            Reaction::GiveWay(_) if must_wait => {}
+            // It will be dismissed again. One that has gone its own way must not serve until then.
+            Reaction::GiveWay(members) if must_wait => {
+                if members.is_newer_than(&self.meta.members) && self.can_part_from(members) {
+                    self.begin_parting(cx, members.clone());
+                }
+            }
             Reaction::GiveWay(members) if cx.is_held_by_majority(members) => self.end_as_dismissed(cx),
             Reaction::GiveWay(_) | Reaction::Retire => self.retire(cx),
             Reaction::Dismiss(last_update) => self.dismiss(cx, (from, sender.node), last_update),

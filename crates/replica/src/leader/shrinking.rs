@@ -1,4 +1,5 @@
 //! The leader's part in [shrinking](embedps_table::Shrinking) a table. It knows how many rows there are, so it sizes the steps.
+//! A table whose capacity is suspended takes none, and is held at ever more rows as it grows.
 
 use embedps_protocol::{Command, Level};
 use embedps_table::{Portion, ShrinkStep, Shrinking, Table, TableId, TableSet};
@@ -18,6 +19,14 @@ pub(super) struct Shrinker {
     /// The state says what the next step is once it has got to here.
     proposed_index: u64,
     waited_ticks: usize,
+    suspended: Suspended,
+}
+
+/// The tables whose capacity is.
+#[derive(Default)]
+struct Suspended {
+    tables_version: u64,
+    tables: Vec<TableId>,
 }
 
 fn max_rows(table: &Table) -> Option<u64> {
@@ -40,14 +49,13 @@ impl Shrinker {
     pub(super) fn hold(&mut self, view: &View, old: &TableSet, new: &[Table]) -> Vec<Command> {
         let portion = view.range().map_or(Portion::ALL, Portion::from);
         let hold = |table: &Table| {
-            let (new_rows, old_rows) = (max_rows(table)?, max_rows(old.get(table.id)?).unwrap_or(u64::MAX));
-            let all_rows = (u128::from(rows(view, table.id)) << 32) / u128::from(portion.of(1 << 32).max(1));
-            let held_rows =
-                (all_rows + all_rows / u128::from(ROWS_PER_SPARE_ROW)).min(old_rows.into()) as u64;
+            let (new_rows, old) = (max_rows(table)?, &old.get(table.id)?.spec);
+            let all_rows = portion.whole_of(rows(view, table.id));
+            let held_rows = all_rows.saturating_add(all_rows / ROWS_PER_SPARE_ROW).min(old.max_rows());
             // A first capacity is always held, if at no rows, since that is what ranks the rows as level 2 does.
             let held_rows = match steps(view, table.id) {
                 Some(_) if held_rows > new_rows => held_rows,
-                _ if old_rows == u64::MAX => 0,
+                _ if old.capacity.is_none() => 0,
                 _ => return None,
             };
             Some(Command::Shrink(table.id, ShrinkStep::Hold(held_rows)))
@@ -61,7 +69,22 @@ impl Shrinker {
     /// At each tick. The shards of a node shrink together, so each takes its turn at the threads.
     pub(super) fn poll(&mut self, view: &View) -> Option<Command> {
         let (env, state) = (view.env, view.machine.state());
-        let (&table, &now) = state.shrinkings.first_key_value()?;
+        if self.suspended.tables_version != state.tables.version {
+            let tables = state.tables.tables.iter().filter(|it| it.spec.suspended.capacity).map(|it| it.id);
+            self.suspended = Suspended { tables_version: state.tables.version, tables: tables.collect() };
+        }
+        let outgrown = |id: &TableId| Some(Command::Shrink(*id, view.machine.outgrown(env, *id)?));
+        if view.machine.applied() >= self.proposed_index
+            && let Some(hold) = self.suspended.tables.iter().find_map(outgrown)
+        {
+            self.proposed_index = view.log().last().index + 1;
+            return Some(hold);
+        }
+        let stays_held = |id: &TableId, now: &Shrinking| {
+            self.suspended.tables.contains(id)
+                && Some(now.max_rows) > state.tables.get(*id).and_then(max_rows)
+        };
+        let (&table, &now) = state.shrinkings.iter().find(|(id, now)| !stays_held(id, now))?;
         self.waited_ticks += 1;
         if view.machine.applied() < self.proposed_index
             || self.waited_ticks < env.replicas / env.limits.threads

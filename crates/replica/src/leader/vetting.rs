@@ -11,7 +11,7 @@ use embedps_protocol::{
     ClusterMap, Command, Decline, Epoch, Level, PushTag, Refusal, Serial, SessionId, SplitStep, Team,
     Tenancy, Time, WriterTag, codec,
 };
-use embedps_table::{TableSet, batch};
+use embedps_table::{PushVersion, TableSet, batch};
 
 use super::Requests;
 use super::lost_tables::LostTables;
@@ -195,6 +195,7 @@ impl Vetting {
                 return Ok(keeping.unwrap_or(Command::Repeat(tag).into()));
             }
         }
+        let version @ PushVersion { tables_version, .. } = tables_version.into();
         if tables_version > tables.version {
             self.declined_for_tables = Some(view.env.now);
             return Err(Decline::Behind);
@@ -206,7 +207,7 @@ impl Vetting {
         inbox.count_pusher(tag.session);
         let verdict = screening::check(&batch, (map.seed, view.range()), tables, screened.as_ref());
         let verdict = verdict.and_then(|()| self.lost_tables.check(view, &batch));
-        let verdict = verdict.and_then(|()| screening::check_names(&batch, tables, tables_version));
+        let verdict = verdict.and_then(|()| screening::check_names(&batch, tables, version));
         let verdict = verdict.and_then(|()| screening::check_sparing(&batch, tables, map.level));
         let verdict = verdict.and_then(|()| screening::check_packing(&batch, map.level));
         let verdict = verdict.and_then(|()| check_size(view, &map, &batch)).and_then(|()| match &writer {

@@ -59,6 +59,7 @@ impl Machine {
             return false;
         }
         self.take_room(memory, growth_bytes);
+        batch::sections(&batch).flatten().for_each(|section| self.hold_outgrown(env, out, section.table));
         self.state.updates += 1;
         let ticket = out.ticket();
         self.rows.begin_applying(ticket, batch.len());

@@ -16,6 +16,7 @@ mod freezing;
 mod golden;
 mod load_marks;
 mod map_changes;
+mod outgrowth;
 mod room;
 mod row_work;
 mod state;

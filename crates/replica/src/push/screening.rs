@@ -11,7 +11,7 @@ use embedps_protocol::codec::{self, MAX_PACKED_BYTES, MAX_PAYLOAD_BYTES};
 use embedps_protocol::copies::LOCKED_RATE;
 use embedps_protocol::peer::{Frame, Note};
 use embedps_protocol::{Batch, ClusterMap, HashRange, Level, Op, Refusal, routing_hash};
-use embedps_table::{Table, TableSet, batch, most_crowding};
+use embedps_table::{PushVersion, Table, TableSet, batch, most_crowding};
 
 /// The IDs that a shard owns, given by the cluster's seed and a range of their hashes.
 type Ids = (u64, Option<HashRange>);
@@ -128,11 +128,11 @@ pub(crate) fn check(
     if screened.is_some() { Ok(()) } else { check_ids(batch, ids) }
 }
 
-/// The sender has opened its tables at this version, and one may since have [lost its name to another](Table::fences).
-pub(crate) fn check_names(batch: &[u8], tables: &TableSet, opened_version: u64) -> Result<(), Refusal> {
+/// The sender has opened its tables at this version, and one may since have [lost its name to another](PushVersion::is_fenced_by).
+pub(crate) fn check_names(batch: &[u8], tables: &TableSet, version: PushVersion) -> Result<(), Refusal> {
     let mut find = tables.finder();
     let mut pushed = batch::sections(batch).flatten().filter_map(|section| find(section.table));
-    if opened_version < tables.version && pushed.any(|table| table.fences(opened_version)) {
+    if version.tables_version < tables.version && pushed.any(|table| version.is_fenced_by(table)) {
         return Err(Refusal::Invalid(
             "another table has taken the name under which this one was opened; restart the worker, or open the table again".into(),
         ));

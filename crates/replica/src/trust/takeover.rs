@@ -136,6 +136,7 @@ impl Takeover {
             // Shards and clients may know of tables that lost entries made, and must take them for dropped.
             let least = index.saturating_mul(TABLE_VERSIONS_PER_INDEX).min(u64::MAX / 2);
             map.tables.version = map.tables.version.max(least);
+            map.suspend_like(&self.order.map.tables);
             // Those that a rival has forgotten are above the newest map's version.
             let rolled_back = logged.filter(|_| view.meta.halted.is_some()).map(Arc::as_ref);
             map.postdate_forgotten_writers(self.newest(held, logged).tables.version, rolled_back);

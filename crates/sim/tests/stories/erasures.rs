@@ -177,7 +177,8 @@ fn a_purge_ends_the_alarm_and_frees_the_disk() {
         world.begin_epoch(SHARD);
         await_new_replica(world, best);
         await_alarm(world, best);
-        assert!(world.status().unwrap().well, "the alarm holds something up");
+        let status = world.status().unwrap();
+        assert!(status.well, "the alarm holds something up: {status}");
         purge(world, best);
         world.crash(best);
         world.start(best);

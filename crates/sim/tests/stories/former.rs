@@ -518,6 +518,8 @@ fn former_members_keep_pushes_that_are_older_than_the_present_ones_remember() {
             (0..3).for_each(|node| await_alarm(world, node));
             assert!((0..3).all(|node| pushes_left_on(world, node) == Some(pushes)), "a push is given up");
             assert!(!has_halted(world, SHARD), "a sound group halts");
+            let status = world.status().unwrap();
+            assert!(!status.well && status.to_string().contains("MAY HAVE LOST PUSHES"), "{status}");
             recover_from_former_members(world);
         },
     );

@@ -62,6 +62,37 @@ fn save_disks(world: &World, group: ShardId) -> Vec<(usize, LeftBehind)> {
     world.voters(group).into_iter().map(|node| (node, world.save_with_mark(node))).collect()
 }
 
+/// Two of the three elect a leader before they are found, and the third then dismisses them.
+#[test]
+fn former_members_from_before_a_split_keep_the_rows_of_a_lost_child() {
+    tell(one_shard_on(12), |world| {
+        let disks = save_disks(world, PARENT).split_off(1);
+        let former = Vec::from_iter(disks.iter().map(|(node, _)| *node));
+        former.iter().for_each(|node| world.drain(*node));
+        world.settle();
+        split_into(world, 2);
+        crate::rollbacks::hide_from_workers(world, &former);
+        let cut = world.isolate(&former);
+        // Only the parent's members are in reach at first.
+        let others = (0..12).filter(|node| !former.contains(node) && !world.voters(PARENT).contains(node));
+        let [near, far] =
+            [former.clone(), others.collect()].map(|it| Vec::from_iter(it.into_iter().map(Host::Node)));
+        let late = world.cut(&near, &far, true, None);
+        go_back(world, &disks);
+        world.run_for(ms(4000));
+        let lost = world.voters(CHILD);
+        assert!(world.voters(PARENT).iter().all(|it| !lost.contains(it)), "the parent must go on");
+        lost.into_iter().for_each(|node| world.destroy(node));
+        world.mend(cut);
+        world.run_for(ms(3000));
+        world.mend(late);
+        world.run_for(ms(12_000));
+        let keeps = |node: &usize| world.report(*node).unwrap().relics.iter().any(|it| it.shard == PARENT);
+        assert!(former.iter().all(keeps), "the last copy of the child's rows is erased");
+        world.see_rollback_through();
+    });
+}
+
 fn go_back(world: &mut World, disks: &[(usize, LeftBehind)]) {
     world.expect_rollback(false);
     disks.iter().for_each(|(node, _)| world.crash(*node));

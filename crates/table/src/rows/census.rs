@@ -61,7 +61,7 @@ impl Rows {
 
     /// See [`crate::Table::has_reserved_room`].
     pub(super) fn reserved_bytes(&self, id: TableId, table: &Stripes) -> u64 {
-        if self.staged.contains(&id) {
+        if self.staged.contains(&id) || table.spec().suspended.capacity {
             0
         } else {
             table.spec().reserved_bytes(self.reserved_portion.unwrap_or(self.portion))

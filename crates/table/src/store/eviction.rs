@@ -36,6 +36,7 @@ impl Store {
 
     /// Leaves holes, which new rows are usually about to fill.
     pub(super) fn evict(&mut self, at: Moment, cuts: &[Unread], trim: Trim) {
+        let trim = if self.spec.suspended.capacity { Trim::Nothing } else { trim };
         while let (Some(marks), Some(capacity)) = (&mut self.marks, self.spec.capacity)
             && let Some(excess) = marks.pools.as_mut().and_then(|pools| pools.next_excess(trim))
         {

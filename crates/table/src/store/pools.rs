@@ -45,7 +45,7 @@ pub(crate) enum Trim {
     ForMore,
     /// Only those that chance cannot explain.
     BeyondChance,
-    /// None, since the rows are from after the entry.
+    /// None, since the rows are from after the entry, or the capacity is suspended.
     Nothing,
 }
 

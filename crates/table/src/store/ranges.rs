@@ -20,6 +20,8 @@ use crate::{BadPiece, Storage, TableSpec, mix};
 const ID_BYTES: usize = size_of::<u64>();
 /// The misses of so many rows are waited for together.
 const BLOCK_ROWS: usize = 64;
+/// A sample of so many rows stands for a table, and takes a millisecond or two.
+const SAMPLED_ROWS: usize = 1 << 14;
 /// A large piece starts on such a boundary, so that a disk can take it from where it lies.
 const DISK_BLOCK_BYTES: usize = 4096;
 const MIN_ALIGNED_BYTES: usize = 32 * DISK_BLOCK_BYTES;
@@ -77,6 +79,13 @@ impl<'a> Whole<'a> {
 
     pub(super) fn mark(&self, slot: &Slot) -> Mark {
         Marks::of(self.stores[self.stripe_of(slot.id)].marks.as_deref(), slot, 0)
+    }
+
+    /// Whether a capacity would have nothing but chance to go by, as in a table that has not been trained since it got a lifetime.
+    pub(crate) fn is_unranked(&self) -> bool {
+        let rank = |Mark { age_s, heat }| if self.spec.capacity.is_some() { heat } else { age_s.into() };
+        let mut ranks = self.ordered(0).take(SAMPLED_ROWS).map(|slot| rank(self.mark(&slot)));
+        ranks.next().is_none_or(|first| ranks.all(|it| it == first))
     }
 
     fn counts(&self) -> impl Iterator<Item = &Counts> {

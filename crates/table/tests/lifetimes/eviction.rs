@@ -25,14 +25,34 @@ fn lifetimes() -> impl Strategy<Value = TableSpec> {
     let evict = prop_oneof![Just(Eviction::Lru), Just(Eviction::Lfu)];
     // Many candidates make for many pools, and so for stripes.
     let admission = proptest::option::weighted(0.7, (14..24u32).prop_map(|bits| 1 << bits));
-    (max_rows, evict, admission, proptest::option::of(1..4u32)).prop_map(
+    let specs = (max_rows, evict, admission, proptest::option::of(1..4u32)).prop_map(
         |(max_rows, evict, candidates, expire_after_s)| TableSpec {
             capacity: max_rows.map(|max_rows| Capacity { max_rows, evict }),
             admission: candidates.map(|candidates| Admission { pushes: 2, candidates }),
             expire_after_s,
             ..PLAIN
         },
-    )
+    );
+    (specs, proptest::bool::weighted(0.2))
+        .prop_map(|(spec, suspends)| if suspends { spec.suspend() } else { spec })
+}
+
+#[test]
+fn a_suspended_lifetime_deletes_nothing_and_then_the_coldest_rows() {
+    let spec = TableSpec { expire_after_s: Some(1), ..bounded(1000, Eviction::Lru) };
+    let mut rows = Rows::new(1);
+    rows.set_tables(&tables(spec));
+    [100..900, 0..100].into_iter().for_each(|ids| push(&mut rows, ids));
+    rows.change_tables_sparing(1, &redefinition(spec.suspend()));
+    push(&mut rows, 900..1700);
+    rows.sweep(1, &Sweep::first(9, 1));
+    assert_eq!((usage(&rows).rows, usage(&rows).reserved_bytes), (1700, 0));
+
+    rows.change_tables_sparing(1, &redefinition(spec));
+    assert_eq!(usage(&rows).rows, 1000);
+    let page = rows.scan(Cursor { table: TABLE, hash: 0 }, 1 << 20);
+    let kept = BTreeSet::from_iter(Page::parse(&page).unwrap().rows.each_id());
+    assert!((0..100).chain(900..1700).all(|id| kept.contains(&id)));
 }
 
 /// Reads changes from the replicas in turn, in small pages, until it is level.
@@ -77,7 +97,7 @@ proptest! {
             index += 1;
             for step in steps {
                 let Usage { rows, tally, .. } = usage(&replicas[0]);
-                prop_assert!(spec.capacity.is_none_or(|it| rows <= it.max_rows), "{rows} rows");
+                prop_assert!(rows <= spec.max_rows(), "{rows} rows");
                 prop_assert_eq!(tally, usage(&replicas[1]).tally);
                 age_s += u32::from(matches!(step, Step::Second(_)));
                 let entry = match step {

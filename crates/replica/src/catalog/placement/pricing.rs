@@ -52,8 +52,11 @@ impl Pricing {
         let rows = BTreeMap::from_iter(contents.rows.iter().copied());
         let tables = map.tables.tables.iter().map(|it| (it.spec, rows.get(&it.id).copied().unwrap_or(0)));
         let price = Price { tables: tables.collect(), row_bytes: 0, state_bytes: contents.state_bytes };
-        let others =
-            map.tables.tables.iter().filter(|it| it.spec.capacity.is_none() && !rows.contains_key(&it.id));
+        let others = map
+            .tables
+            .tables
+            .iter()
+            .filter(|it| it.spec.applied_capacity().is_none() && !rows.contains_key(&it.id));
         let mut pricing =
             Self { price, other_bytes: 0, other_tables: others.count() as u64, known: BTreeMap::new() };
         let in_all = sizes.map(|(range, bytes)| {

@@ -472,6 +472,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5613: In a crowd, a push stayed at a second leader that hung](5613-a-push-stayed-at-a-second-leader.md)
 - [5616: Open: one message that takes over 30 s fails a call without a timeout](5616-a-long-message-shows-no-progress.md)
 - [6309: An `_exit` that was imported before the client connected lost pushes (K10)](6309-an-exit-that-was-imported-early.md)
+- [5616: One message that took over 30 s failed a call without a timeout](5616-a-long-message-shows-no-progress.md)
 
 ## Changes to tables
 
@@ -935,3 +936,5 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [6352: Former members erased the last copy of a lost child, and `recover` hid such files](6352-former-members-erased-a-lost-childs-rows.md)
 - [6353: A worker's later version took its pushes past the name fence](6353-a-later-version-passed-the-name-fence.md)
 - [6354: `status` called a cluster healthy beside an alarm of loss (K6)](6354-status-was-healthy-beside-an-alarm.md)
+- [6200: One paused follower stalled a third of the workers for ten seconds (H108, K39)](6200-a-line-at-a-paused-node.md)
+- [6201: A link that drops large packets all but stopped a worker (H109, K33)](6201-a-link-that-drops-large-packets.md)

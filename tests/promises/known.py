@@ -9,7 +9,6 @@ BUGS = [
         ["former-members-cut", "former-two-left"],
     ),
     ("If a node reboots before a dead one is given up, their shards refuse", [12], ["dead-and-reboot"]),
-    ("A worker whose link to a leader drops large packets saves very little", [12, 13], ["gray-worker"]),
 ]
 KNOWN = {name: (promises, title) for title, promises, names in BUGS for name in names}
 

@@ -78,6 +78,13 @@ impl SendQueue {
         (bytes, bytes > 0 && (is_quiet || has_timed_out || is_unread))
     }
 
+    /// All that the far end has confirmed, which is `tcpi_bytes_acked`.
+    pub fn confirmed_bytes(self) -> u64 {
+        let Some([.., first, second]) = tcp_info::<32>(self.0) else { return 0 };
+        let (low, high) = if cfg!(target_endian = "little") { (first, second) } else { (second, first) };
+        u64::from(high) << 32 | u64::from(low)
+    }
+
     #[allow(unsafe_code)]
     fn set<T>(self, level: libc::c_int, option: libc::c_int, value: T) -> bool {
         let size = size_of::<T>() as libc::socklen_t;

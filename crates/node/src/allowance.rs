@@ -21,9 +21,10 @@ pub(crate) fn least_time(op: &Op) -> Option<Duration> {
         | Op::LatestWorkerMap { .. }
         | Op::FreshWorkerMap { .. }
         | Op::DiskSize
+        | Op::Echo { .. }
         | Op::Inspect => Some(Duration::from_micros(200)),
         // A client may ask this about every shard at once.
-        Op::FindLeader { .. } => Some(Duration::from_micros(20)),
+        Op::FindLeader { .. } | Op::Watch { .. } => Some(Duration::from_micros(20)),
         _ => None,
     }
 }

@@ -13,6 +13,7 @@
 //! Level 4 adds a table's [fence](Table::fence) and [suspended lifetimes](TableSpec::suspended). Earlier workers get tables without those.
 //! A push to a table with a fence may say that it [uses a former name](embedps_table::PushVersion).
 //! It also adds [`Change::StagedBy`], which the catalog's log derives from a team's restore.
+//! [`Op::Watch`] and [`Op::Echo`] are new too, and a node that knows them serves them at every level.
 
 use std::sync::Arc;
 
@@ -176,6 +177,7 @@ impl Op {
             Self::Writers { op: WriterOp::Reserve { .. }, .. } => Level::SECOND,
             Self::CutOrigin { .. } | Self::Purge(_) => Level::THIRD,
             Self::KeyedEdit(_) | Self::CreateTables(_) | Self::FreshWorkerMap { .. } => Level::THIRD,
+            Self::Watch { .. } | Self::Echo { .. } => Level::FOURTH,
             Self::CreateTable { spec, .. } => Level::of_specs([&**spec]),
             Self::EditTable { edit, .. } => level_of_edit(edit),
             Self::Restore(step) => step.level(),

@@ -71,7 +71,7 @@ pub use ranges::{Epoch, HashRange, Ownership, Ranges, Tenure, UnsoundRanges};
 pub use report::{
     Counters, DiskSize, Doubt, Gauges, Impasse, NodeReport, Phase, Relic, ReplicaReport, SetAside,
 };
-pub use request::{Answer, ClaimFate, Claims, Decline, LeaderHint, Op, Request, Response};
+pub use request::{Answer, ClaimFate, Claims, Decline, LARGE_PADDING, LeaderHint, Op, Request, Response};
 pub use room::{Shortfall, export_limit_bytes, load_limit_bytes, max_push_bytes, row_limit_bytes};
 pub use routing::{Routing, routing_hash};
 pub use settings::{Durability, Settings};

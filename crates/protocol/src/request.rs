@@ -24,6 +24,9 @@ use crate::{
 pub(crate) const HALTED: &str = "the shard has lost acknowledged pushes, as its disks were rolled back, and refuses \
                                   everybody until `embedps recover` accepts that";
 
+/// More than a jumbo frame holds, for a message that tests whether large packets get through.
+pub static LARGE_PADDING: [u8; 10_000] = [0; _];
+
 /// What a shard has acknowledged to a client. A replica answers only if its state holds them all.
 pub type Claims = Arc<[SignedClaim]>;
 
@@ -196,6 +199,14 @@ pub enum Op {
     /// As [`Op::LatestWorkerMap`], but to any voter of the catalog. The map has every change that was acknowledged before, and may
     /// lack one that the leader has only applied. Since level 3.
     FreshWorkerMap { known: Option<KnownMap> },
+    /// To a node that shares a group with this one. It gets no response until that no longer hears from it, and then
+    /// [`Answer::Silent`]. Since level 4, and served at every level.
+    Watch { node: Address },
+    /// To any node, for [`Answer::Echo`], which shows that large packets pass both ways. Since level 4, and served at every level.
+    Echo {
+        #[serde(skip)]
+        padding: Bytes,
+    },
 }
 
 impl Request {
@@ -408,6 +419,10 @@ pub enum Answer {
     Queued {
         wait: Duration,
     },
+    /// To [`Op::Watch`]: nothing comes from that node, though others are heard.
+    Silent(Address),
+    /// With [`LARGE_PADDING`].
+    Echo(#[serde(skip)] Bytes),
 }
 
 /// Why a node gives no answer now. A declined push may still be applied, from this copy or an earlier
@@ -498,8 +513,10 @@ impl Message for Request {
     }
 
     fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
-        if let Op::Pull { keys: payload, .. } | Op::Push { batch: payload, .. } | Op::Split { payload, .. } =
-            &mut self.op
+        if let Op::Pull { keys: payload, .. }
+        | Op::Push { batch: payload, .. }
+        | Op::Split { payload, .. }
+        | Op::Echo { padding: payload } = &mut self.op
         {
             visit(payload);
         } else if let Op::Changes { queries, .. } = &mut self.op {
@@ -521,8 +538,8 @@ impl Message for Response {
     }
 
     fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
-        if let Ok(Answer::Rows(rows)) = &mut self.result {
-            visit(rows);
+        if let Ok(Answer::Rows(payload) | Answer::Echo(payload)) = &mut self.result {
+            visit(payload);
         } else if let Ok(Answer::Changes { pages, .. }) = &mut self.result {
             pages.iter_mut().flatten().for_each(|page| visit(&mut page.batch));
         }

@@ -127,6 +127,12 @@ impl Machine {
 }
 
 impl World {
+    /// Whether any frame from this node waits to be read at another.
+    pub fn has_unread_frames_from(&self, node: usize) -> bool {
+        let mut inputs = self.machines.iter().flat_map(|it| &it.process).flat_map(|it| &it.inbox);
+        inputs.any(|it| matches!(it, Input::Frame(frame) if frame.from == self.machines[node].address))
+    }
+
     pub(crate) fn install_machine(&mut self) {
         let number = self.machines.len();
         let address = Address::from(Host::Node(number).to_string().as_str());

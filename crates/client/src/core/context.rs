@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_protocol::{Address, Epoch, Op, Request, ShardId, Time};
+use embedps_protocol::{Address, Epoch, LARGE_PADDING, Op, Request, ShardId, Time};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -14,6 +14,7 @@ use super::entry::EntryNodes;
 use super::map::MapState;
 use super::nodes::Nodes;
 use super::routes::{PathToLeader, Route};
+use super::witnesses::Witnesses;
 use super::{CallId, Output, Stats};
 use crate::plan::Payload;
 use crate::{Limits, QuickMap};
@@ -31,6 +32,7 @@ pub(super) struct Context {
     pub stats: Stats,
     pub map: MapState,
     pub nodes: Nodes,
+    pub witnesses: Witnesses,
     pub routes: QuickMap<ShardId, Route>,
     pub entries: EntryNodes,
     pub budget: RetryBudget,
@@ -55,6 +57,7 @@ impl Context {
             stats: Stats::default(),
             map: MapState::new(seeds),
             nodes: Nodes::default(),
+            witnesses: Witnesses::default(),
             routes: QuickMap::default(),
             entries: EntryNodes::new(seed),
             budget: RetryBudget::default(),
@@ -103,6 +106,15 @@ impl Context {
                 self.outputs.push(Output::SendLent(way.first_stop().clone(), request, lent.clone()));
             }
         }
+    }
+
+    /// See [`super::Core::echo_for`].
+    pub(super) fn echo(&mut self) -> Request {
+        self.request(
+            false,
+            Topic::Echo.request_id(0),
+            Op::Echo { padding: Bytes::from_static(&LARGE_PADDING) },
+        )
     }
 
     fn request(&mut self, relay: bool, id: u64, op: Op) -> Request {
@@ -220,6 +232,9 @@ pub(super) enum Topic {
     /// A barrier that tells whether the shard makes progress.
     Progress(ShardId),
     Probe(ShardId),
+    /// A question to a [witness](super::witnesses).
+    Watch(ShardId),
+    Echo,
     Session(ShardId),
     Close(ShardId),
     /// The serial number of a part.
@@ -232,6 +247,10 @@ pub(super) enum Topic {
 }
 
 impl Topic {
+    /// Bits of the subject, above those of a shard.
+    const WATCH: u64 = 1 << 40;
+    const ECHO: u64 = 1 << 41;
+
     /// `subject: 45 bits | kind: 3 | attempt: 16`. A million serial numbers a second last for a year, and a
     /// worker on 600 shards uses 12,000.
     fn request_id(self, attempt: Attempt) -> u64 {
@@ -239,6 +258,8 @@ impl Topic {
             Self::Map => (0, 0),
             Self::Progress(shard) => (0, u64::from(shard.0) + 1),
             Self::Probe(shard) => (1, shard.0.into()),
+            Self::Watch(shard) => (1, Self::WATCH | u64::from(shard.0)),
+            Self::Echo => (1, Self::ECHO),
             Self::Session(shard) => (2, shard.0.into()),
             Self::Close(shard) => (3, shard.0.into()),
             Self::Pull(serial) => (4, serial),
@@ -253,6 +274,8 @@ impl Topic {
         let subject = id >> 19;
         let topic = match id >> 16 & 7 {
             0 => subject.checked_sub(1).map_or(Self::Map, |shard| Self::Progress(ShardId(shard as u32))),
+            1 if subject == Self::ECHO => Self::Echo,
+            1 if subject & Self::WATCH != 0 => Self::Watch(ShardId(subject as u32)),
             1 => Self::Probe(ShardId(subject as u32)),
             2 => Self::Session(ShardId(subject as u32)),
             3 => Self::Close(ShardId(subject as u32)),

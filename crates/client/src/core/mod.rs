@@ -29,6 +29,7 @@ mod tables;
 pub(crate) mod tests;
 mod window;
 mod window_limit;
+mod witnesses;
 mod writer;
 mod writer_calls;
 
@@ -90,6 +91,22 @@ pub enum Output {
     Tables(CallId, Result<Vec<Table>, Error>),
     /// Of the writer that the call was about, or of all.
     Writers(CallId, Result<Positions, Error>),
+}
+
+/// In which directions a connection has lately moved bytes at a useful pace.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Flow {
+    pub is_arriving: bool,
+    pub is_leaving: bool,
+}
+
+impl Flow {
+    const LEAST_BYTES_PER_S: f64 = 4096.0;
+
+    /// How long so many bytes take at the slowest such pace.
+    pub(crate) fn longest_crossing(bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / Self::LEAST_BYTES_PER_S)
+    }
 }
 
 /// Counts since the client was made. A pull or a push counts once for each shard that it touches.
@@ -331,6 +348,7 @@ impl Core {
         let cx = &mut self.cx;
         cx.now = now;
         cx.crowd.hear(now, response.clients);
+        self.pulls.note_arriving(from, None);
         if cx.nodes.heard(now, from) {
             cx.wake_all();
         }
@@ -347,7 +365,7 @@ impl Core {
             Topic::Push(serial) => self.pushes.shard_of(serial),
             Topic::Table(_) => Some(ShardId::CATALOG),
             Topic::Writer(serial) => self.writers.shard_of(serial),
-            Topic::Map | Topic::Progress(_) => None,
+            Topic::Map | Topic::Progress(_) | Topic::Watch(_) | Topic::Echo => None,
         };
         if topic != Topic::Map && !matches!(response.result, Err(Decline::WrongCluster(_))) {
             cx.saw_map_version(from, response.map_version);
@@ -382,7 +400,13 @@ impl Core {
                 self.pushes.handle_probe(cx, shard, (from, attempt), &response.result);
             }
             Topic::Progress(shard) => self.pushes.handle_barrier(now, shard, attempt, response.result),
-            Topic::Close(_) => {}
+            Topic::Watch(shard) => {
+                // A node that declines or refuses the question is not asked again on this connection.
+                if let Ok(Answer::Silent(node)) = &response.result {
+                    cx.hear_witness(from, node, shard);
+                }
+            }
+            Topic::Close(_) | Topic::Echo => {}
         }
         // Pulls and writers' calls look for themselves, before they send anything.
         if let Some(old) = cx.map.replaced_routing.take() {
@@ -395,11 +419,12 @@ impl Core {
     /// The driver must then read them into the caller's memory, and hand in the response without them once all are there.
     pub(crate) fn begin_landing(
         &mut self,
-        id: u64,
+        (from, id): (&Address, u64),
         bytes: usize,
         is_wanted: impl FnOnce(CallId) -> bool,
     ) -> Option<(CallId, ShardId)> {
         let (Topic::Pull(serial), attempt) = Topic::parse(id) else { return None };
+        self.pulls.note_arriving(from, Some(serial));
         let landing = self.pulls.begin_landing((serial, attempt), bytes, is_wanted)?;
         // Its response will come without the rows.
         self.cx.stats.bytes_received += bytes as u64;
@@ -416,7 +441,23 @@ impl Core {
         self.cx.now = now;
         if !self.closed {
             self.cx.disconnected(node, reason);
+            self.pulls.note_arriving(node, None);
         }
+    }
+
+    /// What must go first on a connection that replaces a broken one.
+    ///
+    /// A link with a wrong MTU passes handshakes and probes, and then stops at the first rows. Behind a large echo it passes nothing,
+    /// so the node counts as unreachable and its detours last. If there is no other way, small requests are better than none.
+    pub(crate) fn echo_for(&mut self, node: &Address) -> Option<Request> {
+        self.cx.can_do_without(node).then(|| self.cx.echo())
+    }
+
+    /// Takes in that a long message is crossing the connection to the node.
+    pub(crate) fn note_flow(&mut self, now: Time, node: &Address, flow: Flow) {
+        self.cx.now = now;
+        let unread_push = flow.is_leaving.then(|| self.pushes.note_upload(now, node)).flatten();
+        self.pulls.note_flow(&self.cx, node, flow, unread_push);
     }
 
     /// Whether only `embedps recover` can make the shard serve again.

@@ -67,6 +67,10 @@ impl Overdue {
         self.ask_at = cx.now + self.pause.max(self.queue_time).max(in_line);
     }
 
+    pub(super) fn is_read(&self) -> bool {
+        self.read_by.is_some()
+    }
+
     pub(super) fn is_lost(&self) -> bool {
         self.is_lost
     }

@@ -14,6 +14,7 @@
 //! Every copy is sent after the pull was called, and carries the claims for the pushes saved by then. So
 //! whichever answer comes first is fresh enough and holds the client's own pushes.
 
+mod flowing;
 mod held;
 mod part;
 mod queued;
@@ -23,7 +24,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::{Answer, Decline, Refusal, Response, ShardId, Time};
+use embedps_protocol::{Address, Answer, Decline, Refusal, Response, ShardId, Time};
 use embedps_table::Table;
 use rand::Rng;
 
@@ -49,6 +50,8 @@ pub(super) struct Pulls {
     parts: BTreeMap<u64, Part>,
     /// For a shard that is failing, a part that outlives its call, cut down to one key, to notice the recovery.
     canaries: BTreeMap<ShardId, u64>,
+    /// For each node that is in the middle of a large answer, the serial number of its part.
+    arriving: BTreeMap<Address, u64>,
     latency: Latency,
     /// When rows last arrived, and the [least patience](super::crowd::Crowd::idle_patience) that follows from it.
     last_answer: Option<Time>,
@@ -67,7 +70,7 @@ struct Call {
     lull_at: Time,
     /// How long after the last answer `lull_at` lies.
     lull: Duration,
-    /// When it last got rows. That is progress for all its parts, since the client itself may be slow to read.
+    /// When it last got rows, or its bytes [flowed](flowing). That is progress for all its parts, since the client itself may be slow to read.
     served_at: Time,
 }
 
@@ -110,6 +113,7 @@ impl Pulls {
                 copies: Vec::new(),
                 first_asked: None,
                 attempts: 0,
+                lost_copies: 0,
                 is_answered: false,
                 hedged_until: self.first_hedge(cx),
                 is_told: false,
@@ -214,7 +218,8 @@ impl Pulls {
         }
         if let Some(&Call { lull_at, .. }) = part.call.and_then(|call| self.calls.get(&call))
             && now < lull_at
-            && part.copies.iter().any(|it| it.connection == cx.nodes.connection(&it.node))
+            && part.queued_until(now).is_none()
+            && part.copies.iter().any(|it| !it.is_lost(cx, part.shard))
         {
             return Some(lull_at.min(give_up_at));
         }

@@ -227,6 +227,11 @@ impl Pushes {
         slowest.into_iter().for_each(|at| wait.note_progress(at));
     }
 
+    /// A long message is on its way to the node. Returns the oldest push for which that is progress.
+    pub(super) fn note_upload(&mut self, now: Time, node: &Address) -> Option<CallId> {
+        self.windows.values_mut().filter_map(|window| window.note_upload(now, node)).min()
+    }
+
     pub(super) fn handle_barrier(
         &mut self,
         now: Time,

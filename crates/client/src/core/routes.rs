@@ -257,6 +257,14 @@ impl Context {
         Some(PathToLeader { leader, relay: Some(member) })
     }
 
+    /// Whether each of the node's shards has another replica whose connection has not failed.
+    pub(super) fn can_do_without(&self, node: &Address) -> bool {
+        let is_other_way = |it: &Address| it != node && self.nodes.failure(it).is_none();
+        self.map.current.as_ref().is_some_and(|map| {
+            map.shards.iter().all(|it| !it.voters.contains(node) || it.voters.iter().any(is_other_way))
+        })
+    }
+
     /// For how long a leader may ignore a probe before it is searched for. Among many clients, it is most likely just busy.
     pub(super) fn leader_patience(&self) -> Duration {
         self.limits.silence.max(self.crowd.turn(&self.limits))

@@ -181,14 +181,20 @@ impl Driver {
     }
 
     /// Where the rows of this response go, which have yet to arrive, if their caller has a place for them.
-    pub(super) fn landing(&self, response: &Response, bytes: usize) -> Option<Arc<dyn Landing>> {
+    pub(super) fn landing(
+        &self,
+        from: &Address,
+        response: &Response,
+        bytes: usize,
+    ) -> Option<Arc<dyn Landing>> {
         let Ok(Answer::Rows(_)) = response.result else { return None };
         let State { core, waiters, .. } = &mut *self.lock();
         let destinations = |call| match waiters.get(&call)? {
             Waiter::Pull(_, destinations) if !destinations.is_empty() => Some(destinations),
             _ => None,
         };
-        let (call, shard) = core.begin_landing(response.id, bytes, |call| destinations(call).is_some())?;
+        let (call, shard) =
+            core.begin_landing((from, response.id), bytes, |call| destinations(call).is_some())?;
         Some(destinations(call)?[&shard].clone())
     }
 

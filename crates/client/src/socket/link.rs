@@ -13,17 +13,22 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use embedps_net::{Backlog, Connection, Error, LOOK_PERIOD, LandingReader, MAX_SILENT_LOOKS, Outbox, Reader};
+use embedps_net::{
+    Backlog, Connection, Error, LOOK_PERIOD, LandingReader, MAX_SILENT_LOOKS, Outbox, Reader, SendQueue,
+};
 use embedps_protocol::{Address, Level};
 use tokio::sync::Notify;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::driver::Driver;
+use super::flow::FlowMeter;
 use super::introduction;
 
 const MAX_BATCH_RESPONSES: usize = 64;
 
 pub(super) async fn run(driver: Arc<Driver>, node: Address, outbox: Outbox, holds: Arc<Notify>) {
+    // Whether the last connection was made, and then broke. A node that refuses one is down, and its link is not in doubt.
+    let mut has_broken = false;
     loop {
         tokio::select! {
             () = outbox.filled() => {}
@@ -31,9 +36,14 @@ pub(super) async fn run(driver: Arc<Driver>, node: Address, outbox: Outbox, hold
         }
         let Some(callee) = driver.callee(&node) else { return };
         let made = driver.names.connect_worker(&node, callee, &driver.credentials).await;
-        let error = match made.and_then(|connection| driver.link_made(&node, connection)) {
+        let made = made.and_then(|connection| driver.link_made(&node, connection));
+        let is_in_doubt = replace(&mut has_broken, made.is_ok());
+        let error = match made {
             Ok(Connection { reader, mut writer, pass, .. }) => {
                 driver.lock().hear_levels(pass.access.levels);
+                let needs_echo = is_in_doubt && pass.access.levels.newest >= Level::FOURTH;
+                let echo = needs_echo.then(|| driver.lock().core.echo_for(&node)).flatten();
+                let socket = writer.send_queue();
                 let releasing = async {
                     loop {
                         driver.release_held(&node, pass.access.levels);
@@ -44,12 +54,15 @@ pub(super) async fn run(driver: Arc<Driver>, node: Address, outbox: Outbox, hold
                     if pass.access.levels.newest >= Level::THIRD {
                         writer.write(introduction::request()).await?;
                     }
+                    if let Some(echo) = echo {
+                        writer.write(echo).await?;
+                    }
                     writer.drain(&outbox).await
                 };
                 tokio::select! {
                     never = releasing => never,
                     result = writing => result.err().unwrap_or(Error::Closed),
-                    error = receive(&driver, &node, reader, &outbox) => error,
+                    error = receive(&driver, &node, (reader, socket), &outbox) => error,
                 }
             }
             Err(error) => error,
@@ -59,12 +72,18 @@ pub(super) async fn run(driver: Arc<Driver>, node: Address, outbox: Outbox, hold
 }
 
 /// The answers to one message come together, and the core takes them in together: under one lock, and before it acts.
-async fn receive(driver: &Arc<Driver>, node: &Address, reader: Reader, outbox: &Outbox) -> Error {
+async fn receive(
+    driver: &Arc<Driver>,
+    node: &Address,
+    (reader, socket): (Reader, Option<SendQueue>),
+    outbox: &Outbox,
+) -> Error {
     let (mut answers, find) =
-        (LandingReader::new(reader), |response: &_, bytes| driver.landing(response, bytes));
+        (LandingReader::new(reader), |response: &_, bytes| driver.landing(node, response, bytes));
     let (mut responses, mut looks) = (Vec::new(), interval(LOOK_PERIOD));
     looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut arrived_bytes, mut silent_looks, mut backlog) = (0, 0, Backlog::default());
+    let mut meter = FlowMeter::default();
     loop {
         let mut next = tokio::select! {
             biased;
@@ -79,9 +98,13 @@ async fn receive(driver: &Arc<Driver>, node: &Address, reader: Reader, outbox: &
                 if silent_looks == MAX_SILENT_LOOKS {
                     return Error::TimedOut;
                 }
+                if let Some(flow) = meter.look(arrived_bytes, socket) {
+                    let _ = driver.act(|state, now| state.core.note_flow(now, node, flow));
+                }
                 continue;
             }
         };
+        meter.note_response();
         while let Some(Ok(response)) = next.take_if(|next| next.is_ok()) {
             responses.push(response);
             if responses.len() < MAX_BATCH_RESPONSES {

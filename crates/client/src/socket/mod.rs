@@ -9,6 +9,7 @@ mod driver;
 mod edit_notes;
 mod edits;
 mod failures;
+mod flow;
 mod handles;
 mod home;
 mod introduction;

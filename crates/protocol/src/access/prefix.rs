@@ -131,6 +131,8 @@ impl Prefix {
             | Op::CloseSession { .. }
             | Op::Offer { .. }
             | Op::CancelPull
+            | Op::Watch { .. }
+            | Op::Echo { .. }
             | Op::Introduce { .. }
             | Op::FindLeader { .. }
             | Op::DiskSize

@@ -57,6 +57,8 @@ impl Prefix {
             | Answer::Digest { .. }
             | Answer::Backlog { .. }
             | Answer::Queued { .. }
+            | Answer::Silent(_)
+            | Answer::Echo(_)
             | Answer::Granted { .. }
             | Answer::OfferAgain
             | Answer::Tenancy(_)

@@ -49,6 +49,8 @@ impl Op {
             | Self::Inspect => Kind::Operate(Role::Read),
             Self::Pull { .. }
             | Self::CancelPull
+            | Self::Watch { .. }
+            | Self::Echo { .. }
             | Self::Introduce { .. }
             | Self::Scan { .. }
             | Self::Changes { .. }

@@ -244,6 +244,12 @@ impl Delays {
         Some(Duration::from_millis(peer.said.line_ms.into()))
     }
 
+    /// Whether the node has been silent for the `span` while another has not. If all are, this node is the likelier cause.
+    pub(crate) fn is_missed(&self, now: Time, node: &Address, span: Duration) -> bool {
+        let is_heard = |peer: &Peer| now - peer.heard < span;
+        !self.peers.get(node).is_some_and(is_heard) && self.peers.values().any(is_heard)
+    }
+
     pub(crate) fn own(&self) -> Health {
         self.own
     }

@@ -7,13 +7,12 @@
 //! none. There entries that stand still count instead.
 
 use bytes::Bytes;
+use embedps_protocol::LARGE_PADDING;
 use embedps_protocol::peer::Note;
 
 use super::Rounds;
 use super::batches::Batches;
 
-/// More than a jumbo frame holds.
-static PADDING: [u8; 10_000] = [0; _];
 const PERIOD_TICKS: u64 = 320;
 /// On a link that has carried more than a probe since the last.
 const BUSY_PERIOD_TICKS: u64 = 2400;
@@ -38,7 +37,7 @@ impl Probes {
     pub(super) fn poll(&mut self, rounds: &Rounds, echoed: Option<u64>, batches: &Batches) -> Option<Note> {
         let waited_ticks = rounds.ticks_since(*self.last_round.get_or_insert(rounds.newest()));
         let period_ticks = match self.unanswered {
-            0 if self.carried_bytes > PADDING.len() && !batches.is_blocked(rounds) => BUSY_PERIOD_TICKS,
+            0 if self.carried_bytes > LARGE_PADDING.len() && !batches.is_blocked(rounds) => BUSY_PERIOD_TICKS,
             1..=MAX_UNANSWERED => RETRY_TICKS,
             _ => PERIOD_TICKS,
         };
@@ -51,7 +50,7 @@ impl Probes {
             return None;
         }
         (self.last_round, self.unanswered) = (Some(rounds.newest()), self.unanswered.saturating_add(1));
-        (!has_queue).then(|| Note::Probe { padding: Bytes::from_static(&PADDING) })
+        (!has_queue).then(|| Note::Probe { padding: Bytes::from_static(&LARGE_PADDING) })
     }
 
     pub(super) fn count_carried(&mut self, bytes: usize) {

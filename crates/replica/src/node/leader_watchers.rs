@@ -12,7 +12,7 @@ use crate::ConnectionId;
 /// Beyond this, the clients that have asked longest ago are forgotten. The questions then take 6 MiB or a little more.
 const MAX_QUESTIONS: usize = 1 << 18;
 /// With the usual tick that is 3,000 clients a second. So two followers tell 3,000 in half a second, with most of a slow core.
-const CLIENTS_PER_TICK: usize = 75;
+pub(super) const CLIENTS_PER_TICK: usize = 75;
 
 #[derive(Default)]
 pub(super) struct LeaderWatchers {

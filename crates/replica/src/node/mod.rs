@@ -23,6 +23,7 @@ mod reports;
 mod requests;
 mod roll_call;
 mod seeds;
+mod silence_watchers;
 mod spreading;
 mod stand_ins;
 mod stopping;
@@ -49,6 +50,7 @@ use self::offers::Offers;
 use self::remains::Remains;
 use self::reports::Reports;
 use self::roll_call::RollCall;
+use self::silence_watchers::SilenceWatchers;
 use crate::catalog::Steward;
 use crate::context::Context;
 use crate::disk::{CheckpointHead, DiskRoom, Found, Record, Ticket};
@@ -94,6 +96,7 @@ pub struct Node {
     heir_checks: HeirChecks,
     discovery: Discovery,
     leader_watchers: LeaderWatchers,
+    silence_watchers: SilenceWatchers,
     gathering: TreeUplink,
     offers: Offers,
     upload_audience: uploads::UploadAudience,
@@ -161,6 +164,7 @@ impl Node {
             heir_checks: HeirChecks::new(),
             remains: Remains::new(found.traces),
             leader_watchers: LeaderWatchers::default(),
+            silence_watchers: SilenceWatchers::default(),
             gathering: TreeUplink::default(),
             offers: Offers::default(),
             upload_audience: Default::default(),

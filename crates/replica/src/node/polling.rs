@@ -149,7 +149,7 @@ impl Node {
         }
         let Outbox { bundles, outputs, .. } = &mut self.cx.out;
         outputs.extend(bundles.tick(self.cx.env.now).map(|(to, response)| Output::Response(to, response)));
-        self.tell_of_new_leads();
+        self.tell_watchers();
         self.keep_within_bounds();
         self.wait_for_stragglers();
         self.share_stand_ins();

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use embedps_protocol::{
-    Answer, Change, ClusterMap, Command, CutStep, Decline, Epoch, Level, Op, Refusal, Request, Settings,
-    ShardId, SplitChange, SplitStep, TURN_LEASE, Team, Time, WriterOp,
+    Address, Answer, Change, ClusterMap, Command, CutStep, Decline, Epoch, LARGE_PADDING, Level, Op, Refusal,
+    Request, Settings, ShardId, SplitChange, SplitStep, TURN_LEASE, Team, Time, WriterOp,
 };
 
 use super::Node;
-use super::leader_watchers::Question;
+use super::leader_watchers::{CLIENTS_PER_TICK, Question};
 use crate::asker::{Asker, Route};
 use crate::group::Replica;
 use crate::push::Proposal;
@@ -42,6 +43,7 @@ impl Node {
     /// A client's connection has ended.
     pub fn note_closed(&mut self, now: Time, connection: ConnectionId) {
         self.leader_watchers.forget(connection);
+        self.silence_watchers.forget(connection);
         self.offers.forget(connection);
         self.end_upload(now, connection);
         self.fail_upload(now, connection);
@@ -83,11 +85,17 @@ impl Node {
             }
             (_, Op::Inspect) => Some(Ok(Answer::Report(Box::new(self.report(now))))),
             (_, Op::InspectAncestry) => Some(Ok(Answer::Report(Box::new(self.report_with_ancestry(now))))),
+            (_, Op::Echo { .. }) => Some(Ok(Answer::Echo(Bytes::from_static(&LARGE_PADDING)))),
             (_, Op::DiskSize) => Some(Ok(Answer::DiskSize(self.disk_capacity.size(&self.cx.limits)))),
             (_, Op::Init { cluster, nodes, settings }) => {
                 Some(self.discovery.init(&mut self.cx, cluster, nodes, settings))
             }
             (None, _) => Some(Err(Decline::Uninitialized)),
+            (Some(map), Op::Watch { node }) if map.nodes.contains_key(&node) => {
+                self.silence_watchers.remember(node, from, asker.id);
+                None
+            }
+            (_, Op::Watch { .. }) => Some(Err(Decline::NotHere)),
             (Some(map), op) => self.route(&map, asker, op, screened),
         };
         if let Some(result) = result {
@@ -182,6 +190,7 @@ impl Node {
             }
             // The driver keeps the line, and the clients' names.
             Op::CancelPull | Op::Introduce { .. } => return None,
+            Op::Watch { .. } => unreachable!("answered at every level, and never relayed"),
             Op::Offer { shard, tag, bytes } => {
                 if self.replicas.get(&shard).is_some_and(Replica::is_leader) {
                     self.offers.note(asker, shard, tag.session);
@@ -248,7 +257,7 @@ impl Node {
                 self.purge(&ids);
                 return Some(Ok(Answer::Done));
             }
-            Op::Inspect | Op::InspectAncestry | Op::DiskSize | Op::Init { .. } => {
+            Op::Inspect | Op::InspectAncestry | Op::DiskSize | Op::Echo { .. } | Op::Init { .. } => {
                 unreachable!("answered without a map")
             }
 
@@ -357,20 +366,35 @@ impl Node {
         self.hand_to(shard, |replica, cx| replica.submit(cx, asker, proposal))
     }
 
-    /// At each tick. See [`super::leader_watchers`].
-    pub(super) fn tell_of_new_leads(&mut self) {
-        if self.leader_watchers.is_empty() {
-            return;
+    /// At each tick. See [`super::leader_watchers`] and [`super::silence_watchers`]. News of leaders goes first.
+    pub(super) fn tell_watchers(&mut self) {
+        let asker = |connection, id| Asker {
+            connection,
+            id,
+            route: Route::Direct,
+            epoch: Epoch::NONE,
+            team: Team::UNCONFINED,
+        };
+        let mut room = CLIENTS_PER_TICK;
+        if !self.leader_watchers.is_empty() {
+            let terms = self
+                .replicas
+                .iter()
+                .filter_map(|(shard, it)| Some((*shard, it.leader_for_clients(&self.cx)?.term)));
+            let due = self.leader_watchers.tick(terms.collect());
+            room -= due.chunk_by(|a, b| a.0 == b.0).count();
+            for (connection, Question { shard, id, .. }) in due {
+                self.cx.cover("a new leader tells a client");
+                self.replicas[&shard].handle_enquiry(&mut self.cx, asker(connection, id));
+            }
         }
-        let terms = self
-            .replicas
-            .iter()
-            .filter_map(|(shard, it)| Some((*shard, it.leader_for_clients(&self.cx)?.term)));
-        for (connection, Question { shard, id, .. }) in self.leader_watchers.tick(terms.collect()) {
-            self.cx.cover("a new leader tells a client");
-            let asker =
-                Asker { connection, id, route: Route::Direct, epoch: Epoch::NONE, team: Team::UNCONFINED };
-            self.replicas[&shard].handle_enquiry(&mut self.cx, asker);
+        let cx = &self.cx;
+        let is_missed = |node: &Address| cx.delays.is_missed(cx.now, node, cx.election_timeout());
+        for (node, connection, id) in
+            self.silence_watchers.tick(is_missed, cx.limits.election_ticks / 2, room)
+        {
+            self.cx.cover("a client is told of a silent node");
+            self.cx.respond(asker(connection, id), None, Ok(Answer::Silent(node)));
         }
     }
 

@@ -193,6 +193,11 @@ impl World {
         self.run_worker(0, WorkerEvent::DropScratch);
     }
 
+    /// For how long the oldest pull that has yet to end has waited.
+    pub fn oldest_open_pull(&self) -> Option<Duration> {
+        self.workers.iter().flatten().flat_map(|it| it.pulls.values()).map(|it| self.now - it.began).max()
+    }
+
     fn is_cut_off(&self, worker: usize, node: usize) -> bool {
         let (worker, node) = (Host::Worker(worker), Host::Node(node));
         self.network.is_cut(worker, node) || self.network.is_cut(node, worker)

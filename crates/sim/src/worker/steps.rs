@@ -54,7 +54,7 @@ const AMPLE_SESSIONS: u32 = 1000;
 
 pub(super) struct OpenPull {
     plan: PullPlan,
-    began: Duration,
+    pub(super) began: Duration,
     /// Each with its lane.
     oracle_rows: Vec<(usize, u64)>,
     scratch: Option<TableId>,

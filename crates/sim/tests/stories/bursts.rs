@@ -101,6 +101,26 @@ fn pulls_leave_the_line_of_a_node_that_has_stopped() {
 }
 
 #[test]
+fn pulls_in_line_at_a_silent_node_hear_of_that_from_the_others_and_no_busy_node_is_called_silent() {
+    const TOLD: &str = "a client is told of a silent node";
+    for fault in [World::pause, World::power_off] {
+        tell(behind_link(Some(LINE), true), |world| {
+            narrow(world);
+            world.running().into_iter().for_each(|node| world.fill_cores(node, 100));
+            world.run_for(ms(5000));
+            world.running().into_iter().for_each(|node| world.fill_cores(node, 0));
+            assert_eq!(count(world, TOLD), 0);
+            let [_, victim, _] = cast(world);
+            fault(world, victim);
+            world.set_workers_link(WIDE);
+            world.run_for(ms(1200));
+            assert!(count(world, TOLD) > 0);
+            assert_eq!(world.oldest_open_pull().filter(|age| *age > ms(1200)), None);
+        });
+    }
+}
+
+#[test]
 fn pulls_in_line_fail_in_time_once_their_shard_has_no_majority() {
     tell(behind_link(Some(LINE), true), |world| {
         narrow(world);

@@ -157,7 +157,10 @@ fn saturated_nodes_serve_a_crowds_hedges_only_while_one_of_them_is_silent() {
         assert!(count(world, DECLINED, saturate) > 0);
         let [paused, ..] = cast(world);
         world.pause(paused);
-        world.run_for(ms(600));
+        // Its silence begins when the slow nodes have read its last frames, and shows after an election timeout and a tick.
+        world.run_for(ms(10));
+        assert!(world.run_until(ms(1000), |world| !world.has_unread_frames_from(paused)));
+        world.run_for(ms(450));
         let hedges = count(world, "client: hedge", |world| {
             assert_eq!(count(world, DECLINED, |world| world.run_for(ms(5000))), 0);
         });
@@ -228,6 +231,8 @@ fn saturated_leaders_yield_to_a_partner_whose_line_is_longer() {
         assert_eq!(count(world, YIELDS, |world| world.run_for(ms(10_000))), 0, "they have time to spare");
         (0..3).for_each(|node| world.fill_cores(node, 100));
         assert!(count(world, YIELDS, |world| world.run_for(ms(20_000))) > 0);
+        // Two busy partners would rightly yield to each other's lines too.
+        world.fill_cores(followers[1], 0);
         world.set_disk(behind, DiskHealth::Hung);
         world.run_for(ms(3000));
         // The line moves again under the next leader.

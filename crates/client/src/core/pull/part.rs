@@ -53,6 +53,8 @@ pub(super) struct Part {
     pub(super) copies: Vec<SentCopy>,
     pub(super) first_asked: Option<Address>,
     pub(super) attempts: Attempt,
+    /// How many copies have gone with their connections or their nodes.
+    pub(super) lost_copies: u32,
     /// A copy has been declined since the last was sent, so the next is no hedge.
     pub(super) is_answered: bool,
     /// No further copy is hedged before this time.
@@ -78,6 +80,13 @@ pub(super) struct SentCopy {
     pub(super) is_trial: bool,
     /// Its node has put it in line, and will say more by then.
     pub(super) queued_until: Option<Time>,
+}
+
+impl SentCopy {
+    /// Whether its connection has ended, or its node has stopped.
+    pub(super) fn is_lost(&self, cx: &mut Context, shard: ShardId) -> bool {
+        self.connection != cx.nodes.connection(&self.node) || cx.is_absent(&self.node, shard)
+    }
 }
 
 pub(super) fn first_key(keys: &Bytes) -> Bytes {
@@ -123,16 +132,16 @@ impl Part {
         patience: Duration,
     ) -> Time {
         let (now, shard) = (cx.now, self.shard);
-        while let Some(at) = self.copies.iter().position(|it| it.connection != cx.nodes.connection(&it.node))
-        {
+        while let Some(at) = self.copies.iter().position(|it| it.is_lost(cx, shard)) {
             self.forget_copy(cx, at);
-            self.hedged_until = now;
+            (self.hedged_until, self.lost_copies) = (now, self.lost_copies + 1);
         }
-        if let Some(until) = self.queued_until(now) {
-            return until;
-        }
-        if now < self.hedged_until && !self.copies.is_empty() {
-            return self.hedged_until;
+        let rests_until = self.queued_until(now).unwrap_or(self.hedged_until);
+        if now < rests_until && !self.copies.is_empty() {
+            // A short rest ends as soon as a witness could tell anything.
+            let watched = self.copies.iter().filter(|it| rests_until - it.at > cx.limits.resend);
+            let nodes = Vec::from_iter(watched.map(|it| &it.node));
+            return nodes.into_iter().filter_map(|node| cx.watch(node, shard)).fold(rests_until, Time::min);
         }
         // The copies that may still be answered soon.
         let lost_after = cx.limits.resend.max(4 * late_after);
@@ -151,7 +160,7 @@ impl Part {
 
         let mut free = cx.replicas(shard);
         free.retain(|node| !self.declined.contains(node) && live.iter().all(|(busy, _)| busy != node));
-        free.retain(|node| !cx.is_silent(node, shard, patience));
+        free.retain(|node| !cx.is_silent(node, shard, patience) && !cx.is_absent(node, shard));
         // While all answers are late, one copy for each replica is enough.
         if self.copies.last().is_some_and(|last| !cx.budget.has_prompt_answer_since(last.at)) {
             free.retain(|node| self.copies.iter().all(|copy| copy.node != *node));

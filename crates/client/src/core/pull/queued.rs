@@ -1,7 +1,8 @@
 //! A part that waits in a node's line costs nothing more, and waits in one line only.
 //!
-//! The node says by when it will say more. Until then the part is neither hedged nor probed for. After that its node has
-//! broken its word, and the part goes on as any late one does. A copy that nobody waits for any more is cancelled.
+//! The node says by when it will say more. Until then the part is neither hedged nor probed for, unless a [witness](crate::core::witnesses)
+//! misses the node. After that its node has broken its word, and the part goes on as any late one does. A copy that nobody waits
+//! for any more is cancelled.
 
 use std::time::Duration;
 

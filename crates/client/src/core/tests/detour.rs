@@ -212,3 +212,17 @@ fn a_detour_leaves_a_member_that_falls_behind_though_it_keeps_answering() {
     assert!(net.next_push_ms() < 3000);
     assert_ne!(net.pushes.last().unwrap().0, relay);
 }
+
+#[test]
+fn a_new_connection_must_pass_a_large_echo_unless_it_is_the_last_way() {
+    let mut story = Story::new(1, Limits::default());
+    story.running.clear();
+    let echoes = NODES.map(Address::from).map(|node| {
+        story.disconnect(&node);
+        story
+            .core
+            .echo_for(&node)
+            .is_some_and(|it| matches!(it.op, Op::Echo { padding } if padding.len() > 9000))
+    });
+    assert_eq!(echoes, [true, true, false]);
+}

@@ -107,6 +107,23 @@ fn pushes_that_an_entry_node_holds_up_go_directly_until_they_are_quick_again() {
     }
 }
 
+#[test]
+fn a_crowds_pushes_leave_an_entry_node_as_soon_as_a_witness_misses_it() {
+    let mut story = Story::wide();
+    story.clients = 3000;
+    story.push(&SHARDS, Skip::Nothing).unwrap();
+    story.answer_all();
+    story.push(&SHARDS, Skip::Nothing).unwrap();
+    let held: Vec<_> = story.sent.drain(..3).collect();
+    assert!(held.iter().all(|(node, request)| *node == held[0].0 && request.relay));
+    story.answer_all();
+    story.pause(&held[0].0);
+    story.wait_ms(600);
+    story.report_silent(&held[0].0);
+    story.wait_ms(200);
+    assert!(story.expect::<3>().iter().all(|(_, request)| !request.relay));
+}
+
 /// The leaders keep the rows of such pushes from expiring only for 12 s.
 #[test]
 fn pushes_leave_an_entry_node_in_time_whatever_the_retry_budget() {

@@ -13,7 +13,7 @@ fn rows(bytes: &[u8]) -> Result<Answer, Decline> {
 
 impl Story {
     fn lands(&mut self, sent: &Sent, bytes: usize) -> bool {
-        self.core.begin_landing(sent.1.id, bytes, |_| true).is_some()
+        self.core.begin_landing((&sent.0, sent.1.id), bytes, |_| true).is_some()
     }
 
     /// What is left to copy of the one pull that has ended.

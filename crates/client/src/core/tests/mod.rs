@@ -63,6 +63,8 @@ struct Story {
     /// These answer probes and requests for the map by themselves. Others swallow them.
     running: Vec<&'static str>,
     swallowed: Vec<Sent>,
+    /// The questions that witnesses have yet to answer.
+    watches: Vec<Sent>,
     /// The last question about each shard that each node has answered as a follower.
     enquiries: BTreeMap<(Address, ShardId), Request>,
     /// What the nodes say beside their answers.
@@ -84,6 +86,7 @@ impl Story {
             now: Time::default(),
             running: NODES.to_vec(),
             swallowed: Vec::new(),
+            watches: Vec::new(),
             enquiries: BTreeMap::new(),
             leader: LeaderHint { term: 1, node: "a".into() },
             map: cluster_map(shards),
@@ -109,6 +112,10 @@ impl Story {
                     continue;
                 }
                 Op::FindLeader { .. } => Answer::Done,
+                Op::Watch { .. } => {
+                    self.watches.push((node, request));
+                    continue;
+                }
                 Op::WorkerMap { .. } => {
                     self.maps_sent += 1;
                     self.whole_map()
@@ -163,6 +170,15 @@ impl Story {
             }
         }
         self.leader = usual;
+    }
+
+    /// The one witness that has been asked says that it misses the node.
+    #[track_caller]
+    fn report_silent(&mut self, node: &Address) -> Address {
+        let [watch]: [Sent; 1] = std::mem::take(&mut self.watches).try_into().unwrap();
+        assert!(watch.1.op == Op::Watch { node: node.clone() } && watch.0 != *node);
+        self.reply(&watch, Ok(Answer::Silent(node.clone())));
+        watch.0
     }
 
     fn wait_ms(&mut self, ms: u64) {

@@ -112,3 +112,63 @@ fn the_answers_to_pushes_that_were_ahead_on_a_slow_link_are_progress_and_later_o
     });
     assert_eq!(waited, 39 + 20, "four were ahead");
 }
+
+const ARRIVING: Flow = Flow { is_arriving: true, is_leaving: false };
+const LEAVING: Flow = Flow { is_arriving: false, is_leaving: true };
+
+#[test]
+fn bytes_that_the_leader_takes_in_are_progress_until_it_has_read_the_push_or_its_connections_keep_breaking() {
+    let waited = ["slow", "read", "breaking", "to another node"].map(|case| {
+        let mut story = in_line(1);
+        if case != "read" {
+            story.pause(&"a".into());
+        }
+        story.seconds_waited(DEFAULT, |story, nth| {
+            story.wait_ms(1000);
+            story.core.note_flow(
+                story.now,
+                &if case == "to another node" { "b" } else { "a" }.into(),
+                LEAVING,
+            );
+            if case == "breaking" && nth % 10 == 9 {
+                story.disconnect(&"a".into());
+                let probe = story.swallowed.iter().rfind(|it| it.0.as_str() == "a").unwrap().clone();
+                story.reply(&probe, Ok(Answer::Done));
+            }
+        })
+    });
+    assert!(matches!(waited, [LONGEST_S, 20..30, 50, 20]), "{waited:?}");
+}
+
+#[test]
+fn an_answer_that_keeps_arriving_is_progress_for_its_pull_and_those_behind_it() {
+    let mut story = Story::new(1, Limits::default());
+    story.running.clear();
+    let plan =
+        PullPlan::new(&story.routes(), &[Keys { table: &table(1, 1), ids: &story.ids(&[0]) }]).unwrap();
+    let [ahead, given, ..] = [DEFAULT, TIMEOUT.into(), DEFAULT, DEFAULT].map(|patience| {
+        let call = story.core.pull(story.now, &plan, Skip::Nothing, patience);
+        story.settle();
+        call
+    });
+    story.wait_ms(2000);
+    let serials =
+        BTreeMap::from_iter(story.sent.iter().map(|it| (Topic::parse(it.1.id).0, it.1.id)).filter_map(
+            |(topic, id)| if let Topic::Pull(serial) = topic { Some((serial, id)) } else { None },
+        ));
+    let third = *serials.values().nth(2).unwrap();
+    let mut flow_for = |seconds, flow| {
+        for node in NODES.map(Address::from) {
+            story.core.begin_landing((&node, third), 4, |_| false);
+        }
+        for _ in 0..seconds {
+            story.wait_ms(1000);
+            NODES.iter().for_each(|node| story.core.note_flow(story.now, &(*node).into(), flow));
+        }
+        Vec::from_iter(
+            story.ended.drain(..).map(|it| if let Output::Pulled(call, _) = it { call } else { panic!() }),
+        )
+    };
+    assert_eq!(flow_for(100, ARRIVING), [ahead, given]);
+    assert_eq!(flow_for(21, LEAVING).len(), 2);
+}

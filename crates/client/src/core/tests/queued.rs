@@ -39,6 +39,58 @@ fn it_sends_nothing_until_its_node_breaks_its_word_and_then_goes_elsewhere() {
 }
 
 #[test]
+fn it_goes_elsewhere_once_a_witness_misses_its_node_and_a_probe_is_ignored() {
+    for clients in [65, 3000] {
+        let mut story = Story::new(1, Limits::default());
+        story.clients = clients;
+        let first = pull(&mut story, false, 60_000);
+        story.reply(&first, queued(12_000));
+        story.pause(&first.0);
+        story.wait_ms(600);
+        story.report_silent(&first.0);
+        story.wait_ms(199);
+        assert!(story.take().is_empty());
+        story.wait_ms(2);
+        let [cancel, second] = story.expect();
+        assert_cancels(&cancel, &first);
+        assert!(second.0 != first.0 && matches!(second.1.op, Op::Pull { hedge: false, .. }));
+    }
+}
+
+#[test]
+fn it_keeps_its_place_if_the_witness_is_wrong_and_later_asks_the_other() {
+    let mut story = Story::new(1, Limits::default());
+    let first = pull(&mut story, false, 60_000);
+    story.reply(&first, queued(12_000));
+    let witness = story.report_silent(&first.0);
+    story.wait_ms(999);
+    assert!(story.watches.is_empty());
+    story.wait_ms(2);
+    assert_ne!(story.report_silent(&first.0), witness);
+    story.wait_ms(10_000);
+    assert!(story.take().is_empty());
+}
+
+#[test]
+fn one_question_serves_all_pulls_until_its_connection_ends_and_a_short_wait_needs_none() {
+    let mut story = Story::new(1, Limits::default());
+    for (wait_ms, questions) in [(500, 0), (5000, NODES.len())] {
+        for _ in 0..50 {
+            let sent = pull(&mut story, false, 60_000);
+            story.reply(&sent, queued(wait_ms));
+            story.reply(&sent, Ok(Answer::Rows(vec![0; 4].into())));
+        }
+        assert_eq!(story.watches.len(), questions);
+    }
+    let last = pull(&mut story, false, 60_000);
+    story.reply(&last, queued(5000));
+    story.watches.retain(|(_, it)| it.op == Op::Watch { node: last.0.clone() });
+    let (witness, _) = story.watches.remove(0);
+    story.disconnect(&witness);
+    assert_ne!(story.report_silent(&last.0), witness);
+}
+
+#[test]
 fn it_goes_elsewhere_at_once_if_its_connection_ends() {
     let mut story = Story::new(1, Limits::default());
     let first = pull(&mut story, false, 60_000);

@@ -114,7 +114,14 @@ impl Window {
         let turn = if is_relayed { Duration::ZERO } else { cx.crowd.longest_turn(&cx.limits) };
         let late_at = self.waiting_since + cx.crowd.push_late(&cx.limits).max(turn);
         if cx.now < late_at {
-            return next.min(late_at);
+            // An entry node that stops causes no election, so no heir would tell of it.
+            let watch_at = self.waiting_since + cx.limits.resend / 2;
+            let look_at = match is_relayed {
+                true if cx.now < watch_at => Some(watch_at),
+                true => cx.watch(node, self.shard),
+                false => None,
+            };
+            return next.min(late_at).min(look_at.unwrap_or(late_at));
         }
         if !std::mem::replace(&mut self.has_probed, true) || is_relayed {
             cx.probe(node, self.shard);

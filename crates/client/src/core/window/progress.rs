@@ -5,14 +5,18 @@
 //! barrier's index has grown since the last, while the leader has kept the push or has only said that it is busy.
 //!
 //! On a slow link the push may still lie behind those for the node's other shards, and the barrier with it. Until the barrier is
-//! answered, the answers to those earlier pushes are progress too.
+//! answered, the answers to those earlier pushes are progress too. So are the bytes that the node takes in, until it has read the part.
 
 use std::time::Duration;
 
 use embedps_protocol::{Address, Answer, Decline, Op, Time};
 
 use super::Window;
+use crate::core::CallId;
 use crate::core::context::{Attempt, Context, Topic};
+
+/// Bytes count as progress in so many of a part's attempts. One that is sent again and again gets nowhere.
+const MAX_UPLOADS: u32 = 3;
 
 /// What the client has learnt since the oldest part became the oldest.
 #[derive(Clone, Copy, Default)]
@@ -24,6 +28,9 @@ pub(super) struct Progress {
     transit: Transit,
     /// The last attempt has failed only because the leader was busy.
     is_put_off: bool,
+    /// In how many attempts bytes have counted, and the last of those.
+    uploads: u32,
+    uploading: Option<Attempt>,
 }
 
 /// Whether the leader has read what was sent for the oldest part.
@@ -78,6 +85,18 @@ impl Window {
             self.ask_for_progress(cx);
         }
         self.waiting_since.max(self.progress.seen_at)
+    }
+
+    /// A long message is on its way to the node. If the oldest part may be that or lie behind it, returns its call.
+    pub(in crate::core) fn note_upload(&mut self, now: Time, node: &Address) -> Option<CallId> {
+        self.flight.as_ref().filter(|it| it.way.first_stop() == node && !it.overdue.is_read())?;
+        let progress = &mut self.progress;
+        progress.uploads += u32::from(progress.uploading.replace(self.attempt) != Some(self.attempt));
+        if progress.uploads > MAX_UPLOADS {
+            return None;
+        }
+        progress.seen_at = now;
+        self.oldest()
     }
 
     pub(in crate::core) fn last_answer(&self, cx: &Context) -> Option<(Address, Answered)> {

@@ -938,3 +938,4 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [6354: `status` called a cluster healthy beside an alarm of loss (K6)](6354-status-was-healthy-beside-an-alarm.md)
 - [6200: One paused follower stalled a third of the workers for ten seconds (H108, K39)](6200-a-line-at-a-paused-node.md)
 - [6201: A link that drops large packets all but stopped a worker (H109, K33)](6201-a-link-that-drops-large-packets.md)
+- [6202: Three dead connections at once delayed a push for up to 11 s (K47)](6202-three-dead-connections.md)

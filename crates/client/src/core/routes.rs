@@ -14,6 +14,7 @@ use embedps_protocol::{
 use rand::seq::IndexedRandom;
 
 use super::Output;
+use super::budget::Retry;
 use super::claims::HeldClaims;
 use super::context::Context;
 use crate::Outage;
@@ -255,6 +256,18 @@ impl Context {
             return None;
         }
         Some(PathToLeader { leader, relay: Some(member) })
+    }
+
+    /// The ways through the remaining members that answer, for a small push that has waited long. Any detour may be broken too, and trying them in
+    /// turn takes seconds. Whoever gets one must send a copy.
+    pub(super) fn other_detours(&mut self, shard: ShardId, way: &PathToLeader) -> Vec<PathToLeader> {
+        let mut members = if self.crowd.is_large(&self.limits) { Vec::new() } else { self.replicas(shard) };
+        members.retain(|it| {
+            let is_other = *it != way.leader.node && it != way.first_stop();
+            is_other && !self.nodes.owes_answer(it) && self.budget.borrow(Retry::Resend, &self.limits)
+        });
+        self.stats.push_resends += members.len() as u64;
+        members.into_iter().map(|it| PathToLeader { leader: way.leader.clone(), relay: Some(it) }).collect()
     }
 
     /// Whether each of the node's shards has another replica whose connection has not failed.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use embedps_protocol::Op;
 use embedps_sim::{DiskHealth, Plan, WorkersLink, World, ms};
 
 use crate::{SHARD, cast, elections, tell, terms_led_by};
@@ -155,16 +156,23 @@ fn saturated_nodes_serve_a_crowds_hedges_only_while_one_of_them_is_silent() {
         const DECLINED: &str = "a saturated node declines a hedge";
         // Pulls that were quick are suddenly late.
         assert!(count(world, DECLINED, saturate) > 0);
-        let [paused, ..] = cast(world);
+        let hedge = |world: &mut World, node| {
+            let (claims, keys) = Default::default();
+            world.ask(node, Op::Pull { shard: SHARD, claims, tables_version: 0, hedge: true, keys });
+        };
+        let [paused, others @ ..] = cast(world);
+        assert!(count(world, DECLINED, |world| others.into_iter().for_each(|node| hedge(world, node))) > 0);
         world.pause(paused);
         // Its silence begins when the slow nodes have read its last frames, and shows after an election timeout and a tick.
         world.run_for(ms(10));
         assert!(world.run_until(ms(1000), |world| !world.has_unread_frames_from(paused)));
         world.run_for(ms(450));
-        let hedges = count(world, "client: hedge", |world| {
-            assert_eq!(count(world, DECLINED, |world| world.run_for(ms(5000))), 0);
-        });
-        assert!(hedges > 0, "the story needs pulls that wait for the paused node");
+        // The workers hear of the pause, and may need no hedge of their own.
+        let hedges = |world: &mut World| {
+            others.into_iter().for_each(|node| hedge(world, node));
+            world.run_for(ms(5000));
+        };
+        assert_eq!(count(world, DECLINED, hedges), 0);
     });
 }
 
@@ -231,8 +239,6 @@ fn saturated_leaders_yield_to_a_partner_whose_line_is_longer() {
         assert_eq!(count(world, YIELDS, |world| world.run_for(ms(10_000))), 0, "they have time to spare");
         (0..3).for_each(|node| world.fill_cores(node, 100));
         assert!(count(world, YIELDS, |world| world.run_for(ms(20_000))) > 0);
-        // Two busy partners would rightly yield to each other's lines too.
-        world.fill_cores(followers[1], 0);
         world.set_disk(behind, DiskHealth::Hung);
         world.run_for(ms(3000));
         // The line moves again under the next leader.

@@ -112,7 +112,8 @@ fn a_worker_is_served_though_one_relay_cannot_send_and_the_other_loses_answers()
             let cut_at = world.now();
             world.run_for(ms(20_000));
             let slowest = world.acknowledgements(0, cut_at).pop().expect("no push is saved");
-            assert!(slowest < ms(16_000), "a push waits for {slowest:?}");
+            // Any dead link costs four seconds, and the leader needs one to find that its answers are lost.
+            assert!(slowest < ms(6000), "a push waits for {slowest:?}");
             let since = world.now();
             world.run_for(ms(30_000));
             let saved = world.acknowledgements(0, since).len();

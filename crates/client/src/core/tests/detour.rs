@@ -226,3 +226,19 @@ fn a_new_connection_must_pass_a_large_echo_unless_it_is_the_last_way() {
     });
     assert_eq!(echoes, [true, true, false]);
 }
+
+#[test]
+fn a_push_that_has_waited_takes_all_detours_and_the_next_follows_the_one_that_has_answered() {
+    for winner in 0..2 {
+        let mut net = Net::new();
+        net.cut();
+        net.story.push(&[0], Skip::Nothing).unwrap();
+        net.next_push_ms();
+        net.pushes.extend(net.story.take());
+        net.pushes.retain(|it| it.0.as_str() != "a");
+        let copies: [Sent; 2] = std::mem::take(&mut net.pushes).try_into().unwrap();
+        assert_ne!(copies[0].0, copies[1].0);
+        net.story.reply(&copies[winner], Ok(SAVED));
+        assert_eq!(net.story.expect::<1>()[0].0, copies[winner].0);
+    }
+}

@@ -59,6 +59,10 @@ impl Window {
         if !is_detour && self.in_flight == 0 && self.parts[0].entry.is_none() {
             self.flight.take_if(|flight| flight.way.relay.is_some());
         }
+        // A detour with nothing under way goes on through the member that has answered last.
+        if self.in_flight == 0 && self.offer == Offer::None && matches!(self.session, Session::Open { .. }) {
+            self.flight.take_if(|flight| flight.is_detour);
+        }
         way.relay = self.relay(cx).filter(|_| !is_detour || self.flight.is_some()).or(way.relay);
         // A part that should not be relayed waits for those that are, and then goes directly.
         let is_by_choice = way.relay.is_some() && !is_detour;
@@ -131,11 +135,19 @@ impl Window {
                         shard,
                         tag,
                         writer: part.writer.as_deref().cloned().map(Box::new),
-                        claims,
+                        claims: claims.clone(),
                         tables_version: part.tables_version,
                         batch,
                     };
                     cx.send_push(&way, Topic::Push(part.serial), self.attempt, &part.batch, op);
+                    let is_stuck = self.in_flight == 0 && cx.now - self.waiting_since >= cx.limits.resend;
+                    if is_detour && is_stuck && part.bytes() <= cx.limits.max_relayed_bytes {
+                        // Under the last attempt's number, so that a decline there does not end this one.
+                        let (topic, attempt) = (Topic::Push(part.serial), self.attempt.wrapping_sub(1));
+                        for other in cx.other_detours(shard, &way) {
+                            cx.send_push(&other, topic, attempt, &part.batch, op);
+                        }
+                    }
                     self.in_flight += 1;
                     self.in_flight_bytes += part.cost_bytes();
                 }

@@ -1,4 +1,4 @@
-"""Known limits that cost time."""
+"""A worker is served while any way to the leader is left."""
 
 import contextlib
 import socket
@@ -64,10 +64,8 @@ class Lanes:
             pass_on(1, 0)
 
 
-@pytest.mark.open_bug("Three dead connections at once can delay a push for many seconds", always=False)
-@pytest.mark.parametrize("cuts", [1, 3], ids=["control", "three-cuts"])
 def test_a_worker_is_served_though_one_relay_cannot_send_and_the_other_loses_answers(
-    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, cuts: int
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """The leader misses the worker and one follower's entries, and the other misses its notes."""
     lanes = Lanes()
@@ -83,10 +81,10 @@ def test_a_worker_is_served_though_one_relay_cannot_send_and_the_other_loses_ans
 
         def is_silenced(sender: Node | None, receiver: Node | None, claim: int) -> bool:
             if (sender, receiver, claim) == (leader, deaf, CONTROL_LANE):
-                return cuts >= 3
+                return True
             if claim == AS_TRAINER:
                 return leader in (sender, receiver)
-            return cuts >= 2 and (sender, receiver, claim) == (mute, leader, LOG_LANE)
+            return (sender, receiver, claim) == (mute, leader, LOG_LANE)
 
         # The worker first finds its detour, which is slow through a proxy that confirms every packet.
         lanes.is_silenced = lambda sender, receiver, claim: (

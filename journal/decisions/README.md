@@ -300,3 +300,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [6350: A suspended lifetime is a part of the definition](6350-a-suspended-lifetime.md)
 - [6351: Four limits that stay (K1, K3, K4, K18)](6351-four-limits-that-stay.md)
 - [6210: A waiting worker asks a witness, and then probes](6210-witnesses.md)
+- [6250: Longer turns in a crowd, and rarer scans of sockets](6250-longer-turns-in-a-crowd.md)

@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod copier;
 mod demotion;
 mod erasure;
 mod heirs;

@@ -63,6 +63,8 @@ pub struct Limits {
     pub recovery_timeout: Duration,
     /// A straggler that has gained nothing for this long holds no pushes back.
     pub straggler_timeout: Duration,
+    /// A follower that is less far behind than this is always sent the log, even if a copy would be smaller.
+    pub least_lag_for_copy: Duration,
     /// For how long a silent voter is still taken to be out of memory.
     pub out_of_memory_lifetime: Duration,
     /// For how long after its start a node listens for a catalog that has moved.
@@ -168,6 +170,7 @@ impl Limits {
             (&mut self.invitation_lifetime, usual.invitation_lifetime),
             (&mut self.recovery_timeout, usual.recovery_timeout),
             (&mut self.straggler_timeout, usual.straggler_timeout),
+            (&mut self.least_lag_for_copy, usual.least_lag_for_copy),
             (&mut self.out_of_memory_lifetime, usual.out_of_memory_lifetime),
             (&mut self.arrival_time, usual.arrival_time),
         ] {
@@ -219,6 +222,7 @@ impl Default for Limits {
             invitation_lifetime: Duration::from_secs(4),
             recovery_timeout: Duration::from_secs(10),
             straggler_timeout: Duration::from_secs(2),
+            least_lag_for_copy: Duration::from_secs(10),
             out_of_memory_lifetime: Duration::from_secs(2),
             arrival_time: Duration::from_secs(2),
             catalog_patience: Duration::from_secs(5),

@@ -244,6 +244,7 @@ fn draw_limits(dice: &mut Dice) -> Limits {
         copy_bytes_per_s: tiny(10_000, 1_000_000, usual.copy_bytes_per_s),
         piece_bytes: dice.scale(128..=8192) as usize,
         tick: ms(dice.pick(&[20, 25, 25, 40, 50])),
+        least_lag_for_copy: long_wait / 4,
         ..usual.with_long_waits_of(long_wait)
     }
 }

@@ -13,7 +13,7 @@ use crate::{Entry, Loss, Membership, Position, ReplicaId, layout};
 #[allow(missing_docs)]
 pub enum Body {
     Raft(RaftMessage),
-    /// From the leader: its log starts after this committed position, and yours does not seem to reach it.
+    /// From the leader: it sends no entries up to this committed position, and your log does not seem to reach it.
     Compacted {
         term: u64,
         position: Position,
@@ -83,6 +83,8 @@ pub enum Body {
     IsHeld(Position),
     /// Answers `IsHeld`.
     Held(Position),
+    /// From level 4 on, in place of a `Status`: the sender has left its group for a copy, and knew no later entry to be committed.
+    CommitWhileCopying(Position),
 }
 
 impl Body {

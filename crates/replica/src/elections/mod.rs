@@ -2,6 +2,7 @@
 //!
 //! Raft decides who wins, so nothing here bears on safety, except that only an [eligible](Trust::is_eligible) replica stands.
 
+mod cause;
 mod detours;
 mod oldest_work;
 #[cfg(test)]
@@ -13,6 +14,7 @@ use embedps_protocol::peer::{Complaint, Prospects};
 use embedps_protocol::{Member, ReplicaId, ShardId, Time};
 use embedps_table::mix;
 
+pub(crate) use self::cause::Cause;
 pub(crate) use self::detours::{Detours, try_lane_to_leader};
 pub(crate) use self::oldest_work::OldestPendingWork;
 use crate::consensus::{CampaignBackoff, Complaints, ElectionTimer, Patience, Situation, Voters};
@@ -35,6 +37,8 @@ pub(crate) struct Elections {
     /// If the term is still this when the replica is able to, it stands without waiting for a timeout.
     stand_in_term: Option<u64>,
     last_leader: Option<ReplicaId>,
+    /// The first since it last had a leader.
+    cause: Option<Cause>,
 }
 
 impl Elections {
@@ -51,6 +55,7 @@ impl Elections {
     pub(crate) fn follow(&mut self, prospects: Prospects) {
         self.patience = Patience::new(prospects.doublings);
         self.campaign_backoff.note_successor();
+        self.cause = None;
     }
 
     /// At each tick.
@@ -74,8 +79,14 @@ impl Elections {
         self.timer.stand();
     }
 
-    pub(crate) fn note_win(&mut self, term: u64) {
+    pub(crate) fn note_cause(&mut self, cause: Cause) {
+        self.cause.get_or_insert(cause);
+    }
+
+    /// Returns why the election was held.
+    pub(crate) fn note_win(&mut self, term: u64) -> Cause {
         self.timer.note_leader(term);
+        self.cause.take().unwrap_or(Cause::NoLeader)
     }
 
     /// Has it stand in that term as soon as it can, or in none.

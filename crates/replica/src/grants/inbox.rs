@@ -394,6 +394,10 @@ impl<A: Copy, R> Inbox<A, R> {
         self.requests.bytes()
     }
 
+    pub(crate) fn offered_bytes(&self) -> usize {
+        self.offers.bytes()
+    }
+
     /// When the request or offer arrived that has waited longest.
     pub(crate) fn oldest(&self) -> Option<Time> {
         self.requests.oldest().into_iter().chain(self.offers.oldest()).min()

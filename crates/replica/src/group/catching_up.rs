@@ -12,6 +12,7 @@ use crate::context::{Context, not_understood};
 use crate::disk::{CheckpointHead, Damaged, LogOp, Meta, Origin, Ticket};
 use crate::erasure::Proof;
 use crate::given_up::Read;
+use crate::link::BUSY_PERCENT;
 use crate::machine::State;
 use crate::nonce::nonce;
 use crate::stage::{EndReason, Stage};
@@ -188,6 +189,7 @@ impl Replica {
     /// stays until that of the whole copy replaces it.
     pub(super) fn hollow_out(&mut self, cx: &mut Context, committed: Position, proof: Proof) {
         tracing::info!(shard = %self.shard, "copying the shard from another replica");
+        self.trust.begin_copy(view!(self, cx), &self.stage);
         self.leave_group(cx);
         self.checkpoints.disown_all(self.shard, &mut cx.out);
 
@@ -358,7 +360,15 @@ impl Replica {
         }
         // With the leader gone, the copier may be the only one who knows it.
         self.learn_commit(fetch.reached.committed);
-        self.source.take_in(cx, from, fetch, progressed, self.is_in_use(cx));
+        // On a busy node it is not the link that makes pieces slow.
+        let spares_link =
+            self.is_in_use(cx) && cx.delays.strain.percent() < BUSY_PERCENT && !self.awaits_copier(cx);
+        self.source.take_in(cx, from, fetch, progressed, spares_link);
+    }
+
+    /// Whether the group has no majority without a copier. No push is saved until that is done, so nothing holds it back.
+    fn awaits_copier(&self, cx: &Context) -> bool {
+        !self.meta.members.is_majority(|id| self.view(cx).is_present(id))
     }
 
     /// Whether clients have lately pulled from it.
@@ -399,7 +409,8 @@ impl Replica {
     }
 
     pub(super) fn serve_fetches(&mut self, cx: &mut Context) {
-        let may_cut = self.shard == ShardId::CATALOG || cx.transfers.sending.is_open(cx.now);
+        let may_cut =
+            self.shard == ShardId::CATALOG || cx.transfers.sending.is_open(cx.now) || self.awaits_copier(cx);
         let means =
             SourceResources { is_ready: self.stage.is_ready(), may_cut, room: &cx.transfers.parcel_room };
         for (copier, parcel) in self.source.serve(view!(self, cx), &mut cx.out, means) {
@@ -408,7 +419,9 @@ impl Replica {
     }
 
     pub(super) fn send_piece(&mut self, cx: &mut Context, ticket: Ticket, piece: Piece) {
-        cx.transfers.sending.count(&cx.env, piece.rows.len(), u64::MAX);
+        if !self.awaits_copier(cx) {
+            cx.transfers.sending.count(&cx.env, piece.rows.len(), u64::MAX);
+        }
         if let Some((copier, parcel)) = self.source.finish_cut(ticket, piece) {
             self.send(cx, copier, parcel);
         }

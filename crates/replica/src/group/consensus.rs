@@ -8,6 +8,7 @@ use super::Replica;
 use crate::consensus::{Decisions, Log, MAX_INDEX, Voters, timeout};
 use crate::context::Context;
 use crate::disk::Origin;
+use crate::elections::Cause;
 use crate::leader::Leader;
 use crate::stage::Stage;
 use crate::trust::{Accepted, end_at_promotion};
@@ -88,6 +89,7 @@ impl Replica {
                 self.elections.become_heir(Some(message.term));
                 return;
             }
+            RaftKind::TimeoutNow => self.elections.note_cause(Cause::Handover),
             // A leader that was voted out may go on sending, and each message would end the election of its heir.
             RaftKind::Append | RaftKind::Heartbeat if self.elections.is_voted_out(cx, message.term) => {
                 return;
@@ -192,9 +194,9 @@ impl Replica {
             }
             self.end_leadership(cx);
             if let Some(term) = leads {
-                tracing::debug!(shard = %self.shard, term, "elected");
+                let cause = self.elections.note_win(term);
+                tracing::info!(shard = %self.shard, term, "elected, because {cause}");
                 cx.out.counters.elections_won += 1;
-                self.elections.note_win(term);
                 let leader = Leader::new(term, self.log().last().index, cx.now);
                 self.leader.insert(leader).aging_mut().inherit(std::mem::take(&mut self.granted));
             }
@@ -247,7 +249,7 @@ impl Replica {
         self.learn_commit(self.meta.members.position());
     }
 
-    /// The leader no longer has the entries up to `position`, which is committed.
+    /// The leader does not send the entries up to `position`, which is committed.
     pub(super) fn handle_compacted(
         &mut self,
         cx: &mut Context,
@@ -281,6 +283,7 @@ impl Replica {
         let Some(own_term) = self.engine.term() else { return };
         self.engine.note_progress(self.machine.applied());
         if self.elections.stands_as_heir(own_term, may_stand) {
+            self.elections.note_cause(Cause::Handover);
             self.engine.stand_as_heir();
         }
         self.absorb(cx, Vec::new());
@@ -306,6 +309,10 @@ impl Replica {
             self.engine.tick_leader();
         }
         self.absorb(cx, Vec::new());
+        if self.leader.is_none() {
+            tracing::info!(shard = %self.shard, "the leader steps down, because no majority answers it");
+            self.elections.note_cause(Cause::LostMajority);
+        }
         self.give_way_if_stuck(cx, &voters);
     }
 
@@ -319,6 +326,9 @@ impl Replica {
         let may_stand = self.elections.may_stand(view!(self, cx), &self.trust, &cx.arrival);
         let Some(silent_ticks) = self.engine.count_silent_tick() else { return };
         if may_stand && silent_ticks as f64 >= wait.div_duration_f64(cx.limits.tick) {
+            if self.engine.followed().is_some() {
+                self.elections.note_cause(Cause::Silence);
+            }
             self.engine.forget_silence();
             self.elections.stand();
             self.engine.stand();
@@ -362,12 +372,13 @@ impl Replica {
         if (self.engine.term(), self.engine.leader()) == (Some(complaint.term), Some(complaint.leader)) {
             cx.cover("slow leader voted out");
             self.elections.note_slow_leader();
-            self.drop_leader(cx, complaint.leader, complaint.term);
+            self.drop_leader(cx, complaint.leader, complaint.term, Cause::Slow);
         }
     }
 
     /// Has the next election begin at once. The leader may be this replica.
-    fn drop_leader(&mut self, cx: &mut Context, leader: ReplicaId, term: u64) {
+    fn drop_leader(&mut self, cx: &mut Context, leader: ReplicaId, term: u64, cause: Cause) {
+        self.elections.note_cause(cause);
         self.engine.step_down(term);
         self.elections.vote_out(leader, term);
         self.absorb(cx, Vec::new());
@@ -383,7 +394,7 @@ impl Replica {
     pub(super) fn handle_gives_way(&mut self, cx: &mut Context, from: ReplicaId, term: u64, doublings: u8) {
         if (self.engine.term(), self.engine.leader()) == (Some(term), Some(from)) {
             self.elections.hear_giving_way(cx.now, term, doublings);
-            self.drop_leader(cx, from, term);
+            self.drop_leader(cx, from, term, Cause::GaveWay);
         }
     }
 }

@@ -105,6 +105,11 @@ impl Replica {
         self.leader.as_ref()?.commitments()
     }
 
+    /// See [`Leader::queued_bytes`].
+    pub(crate) fn queued_push_bytes(&self) -> usize {
+        self.leader.as_ref().map_or(0, Leader::queued_bytes)
+    }
+
     /// For how long its oldest offer has waited.
     pub(crate) fn line(&self, cx: &Context) -> Option<Duration> {
         Some(cx.now - self.leader.as_ref()?.oldest_offer()?)
@@ -347,9 +352,15 @@ impl Replica {
     }
 
     fn hand_over_if_wanted(&mut self, cx: &mut Context) {
-        if let Some(heir) = self.leader.as_ref().and_then(|it| it.heir(&self.view(cx), &cx.links, &cx.delays))
-        {
-            self.hand_over(cx, heir);
+        let view = self.view(cx);
+        if let Some(heir) = self.leader.as_ref().and_then(|it| it.heir(&view, &cx.links, &cx.delays)) {
+            let why = match self.peers.get(heir).map(|peer| &peer.node) {
+                _ if cx.stopping => "this node stops",
+                _ if view.is_leaving(&cx.address) => "the shard leaves this node",
+                node if node == view.target().first() => "the catalog prefers that node",
+                _ => "that node reaches more of the voters",
+            };
+            self.hand_over(cx, heir, why);
         }
     }
 
@@ -359,7 +370,11 @@ impl Replica {
         leader.map_or(Vec::new(), |it| it.other_stand_ins(self.view(cx), &cx.links, &cx.delays))
     }
 
-    pub(crate) fn hand_over(&mut self, cx: &mut Context, heir: ReplicaId) {
+    pub(crate) fn hand_over(&mut self, cx: &mut Context, heir: ReplicaId, why: &str) {
+        // It is asked again at each tick while its node stops.
+        if let Some(peer) = self.peers.get(heir).filter(|_| !self.engine.is_handing_over()) {
+            tracing::info!(shard = %self.shard, to = %peer.node, "the leader hands over, because {why}");
+        }
         cx.cover("leadership handed over");
         self.leader.iter_mut().for_each(|leader| leader.note_handover(cx.now, heir));
         self.engine.hand_over(heir);
@@ -383,7 +398,7 @@ impl Replica {
         let doublings = self.elections.campaign_backoff(cx);
         // All else works then, and an election could go to another that lacks the map.
         if let Some(heir) = heir_with_newer_map(&self.view(cx)).filter(|_| impasse == Impasse::Map) {
-            return self.hand_over(cx, heir);
+            return self.hand_over(cx, heir, "that node has a newer map");
         }
         // A handover would need its disk, and its entries to get through.
         let term = self.meta.term;

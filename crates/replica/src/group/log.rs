@@ -23,6 +23,7 @@ const MAX_CHECKPOINT_PERIODS: u32 = 480;
 impl Replica {
     pub(super) fn append(&mut self, cx: &mut Context, entry: Entry) {
         cx.links.count_logged(entry.cost_bytes());
+        cx.transfers.count_logged(entry.cost_bytes());
         // A job creates hundreds of tables at its start, each after the last.
         let is_awaited = entry.command.is_judged()
             && cx.map.as_ref().is_some_and(|map| map.tables.tables.len() >= MANY_TABLES);

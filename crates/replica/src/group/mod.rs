@@ -35,7 +35,7 @@ mod queries;
 mod splitting;
 mod trust;
 
-use embedps_protocol::peer::Lives;
+use embedps_protocol::peer::{Body, Lives};
 use embedps_protocol::{
     Address, Answer, Command, Decline, History, Membership, Position, ReplicaId, ShardId,
 };
@@ -217,7 +217,12 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.tick(cx, cx.delays.own().is_saturated);
             leader.throttle_pushes(view!(self, cx), log_rate);
-            leader.pace_replays(view!(self, cx), &cx.delays);
+            for (follower, position) in
+                leader.plan_catching_up(view!(self, cx), cx.transfers.catch_up_bytes_per_s)
+            {
+                cx.cover("leader orders a copy in place of a replay");
+                self.send(cx, follower, Body::Compacted { term: self.meta.term, position });
+            }
         }
         if self.engine.leader().is_some() {
             self.peers.count_silence(cx.limits.tick);

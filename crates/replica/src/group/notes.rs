@@ -1,7 +1,7 @@
 //! What another replica says: first what that shows of the sender, and then the sub-protocol that it is for.
 
 use embedps_protocol::peer::{Beat, Body, Headway, Lives, LogRate, Note, RaftKind, RaftMessage, Status};
-use embedps_protocol::{Address, Claim, Holder, Position, ReplicaId, ShardId};
+use embedps_protocol::{Address, Claim, Holder, Level, Position, ReplicaId, ShardId};
 
 use super::{Replica, Sender};
 use crate::context::Context;
@@ -59,6 +59,9 @@ impl Replica {
             Body::Raft(message) => self.handle_raft(cx, from, message),
             Body::Compacted { term, position } => self.handle_compacted(cx, from, term, position),
             Body::Status(status) => self.handle_status(cx, from, (committed.position, sender.echo), status),
+            Body::CommitWhileCopying(commit) => {
+                sender.echo.into_iter().for_each(|round| self.reads.hear_answer(round, from, commit))
+            }
             Body::Ask { nonce } => self.handle_ask(cx, (from, sender.via), nonce),
             Body::Tell { nonce, testimony } => self.handle_tell(cx, (from, sender), nonce, testimony),
             Body::WantTail { after, floor } => self.trust.want_tail(from, after, floor),
@@ -109,7 +112,7 @@ impl Replica {
     /// To each member, and to each stranger that has asked, if its link is due.
     pub(crate) fn send_statuses(&mut self, cx: &mut Context) {
         if !self.engine.is_in_group() {
-            return;
+            return self.answer_proofs_while_copying(cx);
         }
         let mut last = ReplicaId(0);
         while let Some((id, peer)) = self.peers.after(last) {
@@ -118,6 +121,17 @@ impl Replica {
             if (asks || peer.awaits_status) && cx.links.is_status_due(&peer.node) {
                 let status = Status { asks, ..self.status_for(cx, id) };
                 self.send(cx, id, Body::Status(status));
+            }
+        }
+    }
+
+    fn answer_proofs_while_copying(&self, cx: &mut Context) {
+        let commit = self.trust.commit_while_copying(&self.view(cx), &self.stage);
+        let Some(commit) = commit.filter(|_| cx.levels.active >= Level::FOURTH) else { return };
+        for member in self.meta.members.others(self.meta.id) {
+            if self.meta.members.is_voter(self.meta.id) && cx.links.is_status_due(&member.node) {
+                cx.cover("copier answers a proof");
+                self.send(cx, member.id, Body::CommitWhileCopying(commit));
             }
         }
     }
@@ -378,7 +392,7 @@ impl Replica {
     }
 }
 
-/// Whether only a replica that is in its group says this.
+/// Whether only a replica that trusts its disk says this.
 fn takes_part(body: &Body) -> bool {
-    matches!(body, Body::Raft(_) | Body::Compacted { .. } | Body::Status(_))
+    matches!(body, Body::Raft(_) | Body::Compacted { .. } | Body::Status(_) | Body::CommitWhileCopying(_))
 }

@@ -15,6 +15,7 @@ use crate::consensus::{Engine, Log, MAX_INDEX, Role};
 use crate::context::Context;
 use crate::disk;
 use crate::disk::{CheckpointHead, MarkedLife, Origin};
+use crate::elections::Cause;
 use crate::erasure::Proof;
 use crate::leader::Leader;
 use crate::stage::Stage;
@@ -87,6 +88,7 @@ impl Replica {
             && matches!(role, Role::Leader | Role::Candidate)
         {
             cx.cover("new term for a recovering replica");
+            self.elections.note_cause(Cause::Recovery);
             self.elections.become_heir((role == Role::Leader).then_some(term + 1));
             self.engine.step_down(term + 1);
             self.absorb(cx, Vec::new());

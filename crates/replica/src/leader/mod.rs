@@ -37,7 +37,7 @@ use crate::asker::Asker;
 use crate::consensus::Impasses;
 use crate::context::Env;
 use crate::disk::Ticket;
-use crate::grants::{Followers, Inbox, Pipe, Replays, Stopwatch, Throttle};
+use crate::grants::{CopyOrders, Followers, Inbox, Pipe, Replays, Stopwatch, Throttle};
 use crate::machine::{Machine, State};
 use crate::push::{Aging, Outcome, Proposal, Unanswered};
 use crate::split::Giving;
@@ -71,6 +71,7 @@ pub(crate) struct Leader {
     majority: Pipe,
     followers: Followers,
     replays: Replays,
+    copy_orders: CopyOrders,
     throttle: Throttle,
     stopwatch: Stopwatch,
     /// When it was elected, or last tried to hand over.
@@ -102,6 +103,7 @@ impl Leader {
             majority: Pipe::default(),
             followers: Followers::default(),
             replays: Replays::default(),
+            copy_orders: CopyOrders::default(),
             throttle: Throttle::default(),
             stopwatch: Stopwatch::default(),
             last_handover: now,
@@ -197,6 +199,11 @@ impl Leader {
         self.inbox.bytes()
             + self.next.as_ref().map_or(0, |it| it.proposal.cost_bytes())
             + self.majority.bytes()
+    }
+
+    /// With the pushes that are only offered.
+    pub(crate) fn queued_bytes(&self) -> usize {
+        self.pending_bytes() + self.inbox.offered_bytes()
     }
 
     pub(crate) fn has_requests(&self) -> bool {

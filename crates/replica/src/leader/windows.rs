@@ -3,13 +3,11 @@
 //! The library's window counts appends, and a follower's room counts bytes. What is beyond its room the follower drops, and
 //! each drop idles it for two turns. But with much less than its room under way, it would not gain on its leader.
 
-use embedps_protocol::{Entry, ReplicaId};
+use embedps_protocol::{Entry, Position, ReplicaId};
 
 use super::Leader;
 use super::bounds::pipe_bounds;
 use crate::consensus::{MAX_APPENDS_IN_FLIGHT, max_append_bytes};
-use crate::grants::Pressure;
-use crate::link::Delays;
 use crate::view::{Peer, View};
 
 impl Leader {
@@ -23,10 +21,14 @@ impl Leader {
         self.followers.confirm(follower);
     }
 
-    /// At each tick. See [`crate::grants::Replays`]. A follower that a majority needs is never paced.
-    pub(crate) fn pace_replays(&mut self, view: &View, delays: &Delays) {
-        let (strain, limits) = (&delays.strain, &view.env.limits);
-        let pressure = Pressure::of(strain, delays.own().is_saturated, limits);
+    /// At each tick. [Paces](crate::grants::Replays) the followers that are far behind, unless a majority needs them. Returns those
+    /// that should [take a copy](crate::grants::CopyOrders) instead, each with a committed entry that it lacks.
+    pub(crate) fn plan_catching_up(
+        &mut self,
+        view: &View,
+        extra_bytes_per_s: Option<f64>,
+    ) -> Vec<(ReplicaId, Position)> {
+        let limits = &view.env.limits;
         let keeps_up = |id| {
             let is_heard = |peer: &Peer| peer.heard_within(limits.straggler_timeout, view.env.now);
             id == view.meta.id
@@ -38,11 +40,22 @@ impl Leader {
                 && lags(view, *id, *confirmed)
                 && view.members().is_majority(|other| other != *id && keeps_up(other))
         });
-        self.replays.tick(pressure, view.log().last().index, dispensable);
+        let dispensable = Vec::from_iter(dispensable);
+        // While a member is behind, a node leads about half of its shards.
+        let leads = (view.env.replicas as f64 / 2.0).max(1.0);
+        let extra_bytes = extra_bytes_per_s.map(|it| it * limits.tick.as_secs_f64() / leads);
+        let paced = dispensable.iter().filter_map(|&(id, confirmed)| {
+            Some((id, confirmed, extra_bytes? / mean_entry_bytes(view, confirmed) as f64))
+        });
+        self.replays.tick(view.log().last().index, paced);
+        self.copy_orders.tick(view, dispensable.into_iter())
     }
 
     /// How many appends may be on their way to a follower that has the log up to `confirmed`.
     pub(crate) fn window_for(&self, view: &View, follower: ReplicaId, confirmed: u64) -> usize {
+        if self.copy_orders.is_open(view.env, follower) {
+            return 0;
+        }
         let (log, windows) = (view.log(), self.windows(view));
         let syncing = if view.is_durable { self.followers.appends_for(follower) } else { usize::MAX };
         let newest_bytes = log.cached_after(log.synced.saturating_sub(1)).next().map_or(1, Entry::cost_bytes);
@@ -56,8 +69,8 @@ impl Leader {
         let sizes =
             log.append_sizes(confirmed, full_bytes).chain(std::iter::repeat(full_bytes.max(newest_bytes)));
         let sizes = sizes.take(syncing.min(MAX_APPENDS_IN_FLIGHT * windows));
-        let due_bytes =
-            self.replays.entries_due(follower, confirmed).map(|due| due.saturating_mul(newest_bytes));
+        let due_entries = self.replays.entries_due(follower, confirmed);
+        let due_bytes = due_entries.map(|due| due.saturating_mul(mean_entry_bytes(view, confirmed)));
         let backlog_bytes = room_of(view, follower);
         let (mut appends, mut bytes) = (0, 0);
         for append_bytes in sizes {
@@ -72,6 +85,14 @@ impl Leader {
         }
         appends
     }
+}
+
+/// Of those after `confirmed` that are in memory, or of a full append if none is.
+fn mean_entry_bytes(view: &View, confirmed: u64) -> usize {
+    let log = view.log();
+    let entries = log.last().index.saturating_sub(confirmed.max(log.cached_from() - 1)) as usize;
+    let mean_bytes = log.cached_bytes_after(confirmed).checked_div(entries);
+    mean_bytes.unwrap_or_else(|| max_append_bytes(&view.env.limits)).max(1)
 }
 
 /// The bytes of entries that the follower has room for.

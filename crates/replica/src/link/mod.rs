@@ -438,7 +438,7 @@ fn waits_for_turn(note: &Note) -> bool {
         Note::Replica { body: Body::Raft(message), .. } => {
             matches!(message.kind, RaftKind::Append | RaftKind::AppendResponse)
         }
-        Note::Replica { body, .. } => matches!(body, Body::Status(_)),
+        Note::Replica { body, .. } => matches!(body, Body::Status(_) | Body::CommitWhileCopying(_)),
         Note::Relay(_) | Note::Relayed { .. } => note.lane() != Lane::Copy,
         Note::Announce { .. }
         | Note::Welcome { .. }

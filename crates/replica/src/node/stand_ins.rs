@@ -39,7 +39,7 @@ impl Node {
             && let Some(replica) = self.replicas.get_mut(&shard)
         {
             self.cx.cover("a stand-in passes the lead on");
-            replica.hand_over(&mut self.cx, heir);
+            replica.hand_over(&mut self.cx, heir, "this node stands in for more leaders than that one");
         }
     }
 

@@ -11,7 +11,7 @@ use embedps_table::{SpoolBounds, Spools};
 use super::Node;
 use super::log_bound::{Usage, kept_from_spools, log_bound, paying_log_bytes, wanted_log_bytes};
 use crate::context::Context;
-use crate::grants::StragglerNeed;
+use crate::grants::{StragglerNeed, catch_up_bytes_per_s};
 use crate::group::Replica;
 use crate::memory::Allotment;
 use crate::transfer::deadlines::{Debt, pace};
@@ -55,6 +55,8 @@ impl Node {
         cx.transfers
             .turns
             .tick(&cx.env, self.replicas.iter().filter_map(|(shard, it)| Some((*shard, it.build()?))));
+        let queued_bytes = replicas.clone().map(Replica::queued_push_bytes).sum();
+        cx.transfers.catch_up_bytes_per_s = catch_up_bytes_per_s(&cx.limits, &cx.delays.strain, queued_bytes);
         cx.transfers.tick(&cx.env, &cx.memory, replicas.filter(|it| it.takes_pieces()).count(), busy_share);
     }
 

@@ -2,11 +2,13 @@
 //! and where its entries lie.
 
 use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
 
-use embedps_protocol::ReplicaId;
 use embedps_protocol::peer::Body;
+use embedps_protocol::{ReplicaId, Time};
 
-use crate::Limits;
+use crate::context::Env;
 use crate::disk::Ticket;
 
 /// Beyond this many messages waiting for the disk, more are dropped, as the network might drop them.
@@ -15,6 +17,17 @@ const MAX_HELD_MESSAGES: usize = 1024;
 const USUAL_HELD_MESSAGES: usize = 4;
 /// The least log that calls for a checkpoint is tracked in this many steps.
 const OFFSET_STEPS: u64 = 64;
+
+/// Where and when an entry was written.
+#[derive(Clone, Copy, Default)]
+struct Written {
+    index: u64,
+    /// In the node's log.
+    offset: u64,
+    /// The replica's [own](Journal::written_bytes) before it.
+    own_bytes: u64,
+    at: Time,
+}
 
 #[derive(Default)]
 pub(crate) struct Journal {
@@ -30,8 +43,10 @@ pub(crate) struct Journal {
     /// Writes under way, and the end of the log after each.
     unsynced: VecDeque<(Ticket, u64)>,
     held: VecDeque<(Ticket, ReplicaId, Body)>,
-    /// Some indexes, each with the offset in the node's log at which it was written.
-    offsets: VecDeque<(u64, u64)>,
+    /// Of some entries, in their order.
+    offsets: VecDeque<Written>,
+    /// Of all entries that this process has written.
+    written_bytes: u64,
     reading: Option<Ticket>,
     /// The disk has given up the entries to here. Those that the log still has are all in memory.
     trimmed: u64,
@@ -57,7 +72,7 @@ impl Journal {
 
     /// For a log found on the disk.
     pub(super) fn reopened() -> Self {
-        Self { open: true, offsets: [(0, 0)].into(), ..Self::default() }
+        Self { open: true, offsets: [Written::default()].into(), ..Self::default() }
     }
 
     pub(crate) fn is_open(&self) -> bool {
@@ -107,15 +122,17 @@ impl Journal {
         self.last_meta_write = self.last_write;
     }
 
-    /// The entry at `index` has been written at `offset` of the node's log, in place of any from that index on.
-    pub(super) fn wrote_entry(&mut self, write: Ticket, index: u64, offset: u64, limits: &Limits) {
-        while self.offsets.back().is_some_and(|(from, _)| *from >= index) {
+    /// The entry at `index` has been written to these `bytes` of the node's log, in place of any from that index on.
+    pub(super) fn wrote_entry(&mut self, env: &Env, write: Ticket, index: u64, bytes: Range<u64>) {
+        while self.offsets.back().is_some_and(|it| it.index >= index) {
             self.offsets.pop_back();
         }
-        let step = limits.min_checkpoint_log_bytes / OFFSET_STEPS;
-        if self.offsets.back().is_none_or(|(_, last)| offset - last >= step) {
-            self.offsets.push_back((index, offset));
+        let step = env.limits.min_checkpoint_log_bytes / OFFSET_STEPS;
+        let offset = bytes.start;
+        if self.offsets.back().is_none_or(|last| offset - last.offset >= step) {
+            self.offsets.push_back(Written { index, offset, own_bytes: self.written_bytes, at: env.now });
         }
+        self.written_bytes += bytes.end - bytes.start;
         self.unsynced.iter_mut().for_each(|(_, end)| *end = (*end).min(index - 1));
         self.unsynced.pop_back_if(|(ticket, _)| *ticket == write);
         self.unsynced.push_back((write, index));
@@ -161,8 +178,14 @@ impl Journal {
 
     /// An offset in the node's log that is no later than the entry after `index`.
     pub(crate) fn offset_after(&self, index: u64) -> Option<u64> {
-        let at = self.offsets.partition_point(|(from, _)| *from <= index + 1).saturating_sub(1);
-        self.offsets.get(at).map(|(_, offset)| *offset)
+        let at = self.offsets.partition_point(|it| it.index <= index + 1).saturating_sub(1);
+        self.offsets.get(at).map(|it| it.offset)
+    }
+
+    /// The entries after `index` take at least so many bytes, and the first is at least so old.
+    pub(crate) fn written_after(&self, now: Time, index: u64) -> (u64, Duration) {
+        let next = self.offsets.get(self.offsets.partition_point(|it| it.index <= index));
+        next.map_or((0, Duration::ZERO), |it| (self.written_bytes - it.own_bytes, now - it.at))
     }
 
     /// All entries are about to be written again.
@@ -187,7 +210,7 @@ impl Journal {
         if through == last_index {
             self.offsets.clear();
         }
-        while self.offsets.get(1).is_some_and(|(from, _)| *from <= through + 1) {
+        while self.offsets.get(1).is_some_and(|it| it.index <= through + 1) {
             self.offsets.pop_front();
         }
     }
@@ -199,9 +222,9 @@ mod tests {
 
     #[test]
     fn the_sync_of_entries_that_were_replaced_does_not_count_for_their_replacements() {
-        let mut journal = Journal::opened();
+        let (mut journal, env) = (Journal::opened(), crate::testing::Scene::new().env);
         for (write, index) in [(1, 5), (1, 6), (1, 7), (2, 6)] {
-            journal.wrote_entry(Ticket(write), index, 0, &Limits::default());
+            journal.wrote_entry(&env, Ticket(write), index, 0..0);
         }
         assert_eq!(journal.pop_synced(|write| write == Ticket(1)), Some(5));
         assert_eq!(journal.pop_synced(|write| write == Ticket(1)), None);

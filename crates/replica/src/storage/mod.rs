@@ -232,7 +232,7 @@ impl Storage {
         let offset = disk.log_offset();
         self.written_at = env.now;
         let write = disk.write(out, Record::Entry(self.shard, entry));
-        self.journal.wrote_entry(write, index, offset, &env.limits);
+        self.journal.wrote_entry(env, write, index, offset..disk.log_offset());
         if is_change {
             disk.write(out, Record::Meta(self.shard, Meta { commit, ..meta.clone() }));
         }

@@ -20,6 +20,7 @@ mod throttle;
 mod turns;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use embedps_protocol::ShardId;
 
@@ -46,6 +47,9 @@ const MAX_PARCELS_UNDER_WAY: usize = 64;
 const MAX_PIECE_SCALE: usize = 4;
 /// Narrow rows take up to this many times their piece once they are installed.
 const MEMORY_PER_PIECE_BYTE: u64 = 4;
+/// However long pushes wait, copies may move so much for each byte that the node logs. That is about a seventh of its time.
+const ROW_BYTES_PER_LOG_BYTE: f64 = 0.5;
+const LOG_RATE_SPAN: Duration = Duration::from_secs(1);
 
 /// The pace at which all of a node's checkpoints and copies go.
 pub(crate) struct Transfers {
@@ -63,6 +67,10 @@ pub(crate) struct Transfers {
     pub(crate) checkpoint_room: Reserve,
     /// Likewise for those that copiers have yet to confirm. It is apart, so that no other node can hold up a checkpoint.
     pub(crate) parcel_room: Reserve,
+    /// See [`crate::grants::catch_up_bytes_per_s`].
+    pub(crate) catch_up_bytes_per_s: Option<f64>,
+    /// Of the entries of about the last [`LOG_RATE_SPAN`].
+    recent_log_bytes: f64,
 }
 
 /// Room for a piece of up to so many bytes, unless the node's other replicas have taken it. The catalog has no rows.
@@ -84,7 +92,13 @@ impl Transfers {
             unwanted_reads: BTreeSet::new(),
             checkpoint_room: Reserve::new(limits.all_piece_bytes),
             parcel_room: Reserve::new(limits.all_piece_bytes),
+            catch_up_bytes_per_s: None,
+            recent_log_bytes: 0.0,
         }
+    }
+
+    pub(crate) fn count_logged(&mut self, bytes: usize) {
+        self.recent_log_bytes += bytes as f64;
     }
 
     /// So many replicas wait for pieces. See [`Throttle::tick`] for `busy_share`.
@@ -92,7 +106,10 @@ impl Transfers {
         let bytes = env.limits.transfer_window_bytes();
         let has_room = memory.has_room(&env.limits, bytes as u64 * MEMORY_PER_PIECE_BYTE);
         self.window_bytes = bytes.checked_div(replicas).filter(|_| has_room).unwrap_or(0);
-        self.sending.tick(env, busy_share);
-        self.receiving.tick(env, busy_share);
+        self.recent_log_bytes *= 1.0 - env.limits.tick.div_duration_f64(LOG_RATE_SPAN).min(1.0);
+        let least = ROW_BYTES_PER_LOG_BYTE * self.recent_log_bytes / LOG_RATE_SPAN.as_secs_f64();
+        let ceiling = self.catch_up_bytes_per_s.map(|extra| least + extra);
+        self.sending.tick(env, busy_share, ceiling);
+        self.receiving.tick(env, busy_share, ceiling);
     }
 }

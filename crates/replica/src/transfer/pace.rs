@@ -5,7 +5,8 @@
 //!
 //! Rows wait behind even one piece in the queues of a slow link, and several copies often leave one node. If whole pieces keep
 //! being slow while clients pull, the source turns *gentle* for a while: it cuts small pieces, one at a time, and rests after each
-//! in proportion to its delay. On a fast network, or with no clients, it never does.
+//! in proportion to its delay. On a fast network, or with no clients, it never does. Nor does a busy node, where every piece waits
+//! for the CPU: there the window stays closed, and a copy takes its turn with one whole piece at a time.
 
 use std::time::Duration;
 
@@ -86,7 +87,7 @@ impl CopyPace {
         (max_bytes, Sent { size, ..Sent::without_piece(now) })
     }
 
-    pub(super) fn confirm(&mut self, now: Time, limits: &Limits, sent: Sent, is_in_use: bool) {
+    pub(super) fn confirm(&mut self, now: Time, limits: &Limits, sent: Sent, spares_link: bool) {
         let (took, slow) = (now - sent.began, limits.tick / SLOW_PIECES_PER_TICK);
         if matches!(sent.size, PieceSize::Probe) {
             (self.least_time, self.next_probe_at) = (None, now + limits.tick * PROBE_TICKS);
@@ -107,7 +108,7 @@ impl CopyPace {
             }
             PieceSize::Whole(scale) => {
                 self.slow_pieces =
-                    if is_in_use && own > slow * scale { self.slow_pieces.saturating_add(1) } else { 0 };
+                    if spares_link && own > slow * scale { self.slow_pieces.saturating_add(1) } else { 0 };
                 if self.slow_pieces >= SLOW_PIECES_IN_A_ROW {
                     self.gentle_until = now + limits.tick * GENTLE_TICKS;
                 }

@@ -59,14 +59,14 @@ struct Chain {
 }
 
 impl Source {
-    /// `progressed` is when the copier last got further. `is_in_use` says whether clients have lately pulled.
+    /// `progressed` is when the copier last got further. Only a source that `spares_link` may turn [gentle](super::pace).
     pub(crate) fn take_in(
         &mut self,
         env: &Env,
         copier: ReplicaId,
         fetch: Fetch,
         progressed: Option<Time>,
-        is_in_use: bool,
+        spares_link: bool,
     ) {
         let (mut under_way, mut cutting, mut pace) = (VecDeque::new(), None, CopyPace::default());
         let goes_on =
@@ -80,7 +80,7 @@ impl Source {
                 (under_way, cutting) = (std::mem::take(&mut old.under_way), old.cutting.take());
                 under_way
                     .drain(..=last)
-                    .for_each(|(_, sent, _)| pace.confirm(env.now, &env.limits, sent, is_in_use));
+                    .for_each(|(_, sent, _)| pace.confirm(env.now, &env.limits, sent, spares_link));
             } else if !old.under_way.is_empty() {
                 // Else each parcel that is still coming on the old chain would bring a whole window.
                 pace.close_window();

@@ -1,4 +1,7 @@
 //! Gives a node's copies the time that training leaves its threads, and never so little that they would not end.
+//!
+//! The least rate suits a fast machine, and would take all of a slow one. So a busy node also has a *ceiling*, which goes by how
+//! long its pushes wait, as the [pace of a replay](crate::grants::Replays) does.
 
 use std::time::Duration;
 
@@ -29,11 +32,12 @@ pub(crate) struct Throttle {
 
 impl Throttle {
     /// `busy_share` is how much of the last few ticks the threads have had work, if clients use the node.
-    pub(super) fn tick(&mut self, env: &Env, busy_share: Option<f64>) {
+    pub(super) fn tick(&mut self, env: &Env, busy_share: Option<f64>, ceiling: Option<f64>) {
         let has_held_back = self.next_piece_at + env.limits.tick > env.now;
         let may_rise = has_held_back && busy_share.is_some_and(|share| share < MAX_BUSY_SHARE);
         self.factor = (self.factor * if may_rise { STEP } else { STEP.recip() }).clamp(1.0, MAX_FACTOR);
-        self.bytes_per_s = busy_share.map(|_| self.factor * MIN_BYTES_PER_S);
+        self.bytes_per_s =
+            busy_share.map(|_| (self.factor * MIN_BYTES_PER_S).min(ceiling.unwrap_or(f64::MAX)));
     }
 
     /// A shard has fallen behind with its pushes. It can do so while threads are idle, since its work is partly serial.
@@ -69,7 +73,7 @@ mod tests {
             (Scene::new().env, Throttle::default(), 0.0, 0.0);
         for _ in 0..400 {
             env.now = env.now + env.limits.tick;
-            throttle.tick(&env, training_share.map(|share| share + pieces / 25.0));
+            throttle.tick(&env, training_share.map(|share| share + pieces / 25.0), None);
             pieces = 0.0;
             while pieces < 25.0 && throttle.is_open(env.now) {
                 throttle.count(&env, 1 << 20, u64::MAX);

@@ -64,6 +64,8 @@ pub(crate) struct Trust {
     /// A committed entry that it lacked as a leader, and the term in which it heard of that.
     lacked: Option<(Loss, u64)>,
     early_commit: EarlyCommit,
+    /// See [`Self::commit_while_copying`].
+    commit_before_copy: Option<Claim>,
     /// Since when, at least, it has belonged to its history.
     in_history_since: Time,
 }
@@ -78,6 +80,7 @@ impl Trust {
             vouchers: None,
             lacked: None,
             early_commit: EarlyCommit::new(links.rounds.next()),
+            commit_before_copy: None,
             in_history_since: now,
         }
     }
@@ -159,6 +162,26 @@ impl Trust {
 
     pub(crate) fn can_prove(&self, view: &View, stage: &Stage) -> bool {
         self.trusted_commit(view, stage).is_some() && self.probation == Probation::Over
+    }
+
+    /// The replica is about to give up its log for a copy.
+    pub(crate) fn begin_copy(&mut self, view: &View, stage: &Stage) {
+        if !matches!(stage, Stage::Copying(_)) {
+            // With a change of members in its log, it would have had to stop answering once it lost its leader.
+            let may_answer = self.can_prove(view, stage) && view.log().memberships.is_empty();
+            self.commit_before_copy = may_answer.then(|| view.claim_at(view.committed_position()));
+        }
+    }
+
+    /// What it answers to the others' [proofs](crate::read) during a copy, so that their pulls outlast another fault.
+    ///
+    /// A copier confirms nothing, so it helps to acknowledge no later push. It thus says just what it would have said if it had
+    /// stayed in its group, and no append had reached it. It falls silent wherever such a member would, and at a restart.
+    /// `model/src/copier.rs` checks that.
+    pub(crate) fn commit_while_copying(&self, view: &View, stage: &Stage) -> Option<Position> {
+        let is_trusted = self.recovery.is_none() && !self.is_on_probation() && view.meta.halted.is_none();
+        let claim = self.commit_before_copy.filter(|_| is_trusted && matches!(stage, Stage::Copying(_)))?;
+        (claim.history == view.history().id).then_some(claim.position)
     }
 
     /// A candidate must have reached its floor, and must count votes under the newest committed members.

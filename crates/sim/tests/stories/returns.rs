@@ -1,4 +1,4 @@
-//! A member that was cut off returns to a busy set, and its replay must not hold up the pushes.
+//! A member that was cut off returns to a busy set, and must catch up soon, by a replay or a copy, without holding up the pushes.
 
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use crate::crowds::{WORKERS, count};
 use crate::{SHARD, cast, elections, tell, terms_led_by};
 
 const WAITS: &str = "congested node waits for a straggler";
+const ORDERS: &str = "leader orders a copy in place of a replay";
 
 /// A replay's window holds about as many entries as on real machines.
 fn busy(plan: &mut Plan) {
@@ -49,6 +50,63 @@ fn a_replay_gets_the_time_that_pushes_leave_and_no_leader_rests_for_it() {
         assert!(waits == 0 && slowest < ms(1500));
         assert_eq!(world.leader(SHARD), Some(leader));
     });
+}
+
+/// The log would reach a member that is away for a minute, and soon outweighs the rows.
+fn few_rows(plan: &mut Plan) {
+    (plan.settings.shards, plan.workload.step) = (1, ms(10));
+    (plan.limits.min_checkpoint_log_bytes, plan.limits.replication_bytes) = (256 << 10, 8 << 10);
+    plan.limits.least_lag_for_copy = ms(1000);
+}
+
+fn copies(world: &World, node: usize) -> u64 {
+    world.report(node).unwrap().counters.copies
+}
+
+#[test]
+fn a_member_takes_a_copy_only_if_that_is_far_smaller_than_the_log_that_it_has_missed() {
+    for (rows, expected) in [(400, 1), (1_000_000, 0)] {
+        let stage = |plan: &mut Plan| {
+            few_rows(plan);
+            plan.workload.model_rows = rows;
+        };
+        tell(stage, |world| {
+            let [.., absent] = cast(world);
+            let orders = count(world, ORDERS, |world| return_after(world, absent, ms(6000)));
+            await_replay(world, absent, ms(10_000));
+            world.run_for(ms(3000));
+            assert_eq!((copies(world, absent), orders.min(1)), (expected, expected));
+        });
+    }
+}
+
+fn return_after(world: &mut World, node: usize, absence: Duration) {
+    let cut = world.isolate(&[node]);
+    world.run_for(absence);
+    world.mend(cut);
+    world.run_for(ms(500));
+}
+
+#[test]
+fn another_fault_during_that_copy_stops_no_pull() {
+    for victim in [0, 1] {
+        let stage = |plan: &mut Plan| {
+            few_rows(plan);
+            plan.limits.copy_bytes_per_s = 4000;
+        };
+        tell(stage, |world| {
+            let nodes @ [.., absent] = cast(world);
+            assert!(count(world, ORDERS, |world| return_after(world, absent, ms(6000))) > 0);
+            world.crash(nodes[victim]);
+            world.run_for(ms(500));
+            let since = world.now();
+            world.run_for(ms(500));
+            assert_eq!(copies(world, absent), 0, "the story needs a longer copy");
+            assert!(world.read_from(nodes[1 - victim], SHARD), "the replica that stays serves no pull");
+            assert_eq!(world.service(SHARD, since).pushes_saved, 0, "a minority saves pushes");
+            assert!(world.run_until(ms(20_000), |world| world.service(SHARD, since).pushes_saved > 0));
+        });
+    }
 }
 
 #[test]

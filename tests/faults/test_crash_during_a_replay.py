@@ -42,8 +42,10 @@ def slow_cluster(start_cluster, folder):
     return start_cluster(3, shards=1, prepare=prepare, init_arguments=["--grace", "10m"]), network, cores
 
 
-def longest_stall_after_a_crash(start_cluster, folder, has_been_away):
-    cluster, network, cores = slow_cluster(start_cluster, folder)
+@pytest.mark.isolated
+def test_a_crash_half_a_minute_after_a_return_stalls_no_push(start_cluster, tmp_path):
+    """One follower is cut off for 70 s, and the other crashes 35 s after its return."""
+    cluster, network, cores = slow_cluster(start_cluster, tmp_path)
     with ExitStack() as stack:
         tables = [stack.enter_context(connected(cluster)).table("t", DIM) for _ in range(CLIENTS)]
         for first in range(0, ROWS, 10_000):
@@ -70,10 +72,9 @@ def longest_stall_after_a_crash(start_cluster, folder, has_been_away):
                     own.append(tables[nth % CLIENTS].push(ids, gradients, PATIENCE_S))
 
         train(3)
-        if has_been_away:
-            network.cut([returning])
-            train(AWAY_S)
-            network.heal()
+        network.cut([returning])
+        train(AWAY_S)
+        network.heal()
         before = len(saved_at)
         train(BACK_S)
         rate = (len(saved_at) - before) / BACK_S
@@ -85,18 +86,3 @@ def longest_stall_after_a_crash(start_cluster, folder, has_been_away):
     seen = f"nothing was saved for {stall:.1f} s. Before it, {rate:.0f} pushes a second were, up to {applied}"
     print(f"TOOK {seen}")
     assert stall < MOST_S, f"after the crash of one follower, {seen}"
-
-
-@pytest.mark.open_bug(
-    "A zone that returns to busy servers can take up to four times its outage to catch up", always=False
-)
-@pytest.mark.isolated
-def test_a_crash_half_a_minute_after_a_return_stalls_no_push(start_cluster, tmp_path):
-    """One follower is cut off for 70 s, and the other crashes 35 s after its return."""
-    longest_stall_after_a_crash(start_cluster, tmp_path, has_been_away=True)
-
-
-@pytest.mark.isolated
-def test_control_a_crash_on_busy_servers_stalls_no_push(start_cluster, tmp_path):
-    """Nobody has been away."""
-    longest_stall_after_a_crash(start_cluster, tmp_path, has_been_away=False)

@@ -939,3 +939,5 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [6200: One paused follower stalled a third of the workers for ten seconds (H108, K39)](6200-a-line-at-a-paused-node.md)
 - [6201: A link that drops large packets all but stopped a worker (H109, K33)](6201-a-link-that-drops-large-packets.md)
 - [6202: Three dead connections at once delayed a push for up to 11 s (K47)](6202-three-dead-connections.md)
+- [6001: Half a minute after a member's return, one crash stopped all pushes (H110)](6001-a-crash-during-a-paced-replay.md)
+- [6002: Copies from busy servers crawled](6002-copies-from-busy-servers-crawled.md)

@@ -110,6 +110,22 @@ fn another_fault_during_that_copy_stops_no_pull() {
 }
 
 #[test]
+fn a_busy_source_does_not_take_its_own_delay_for_a_narrow_link() {
+    tell(busy, |world| {
+        let [leader, follower, wiped] = cast(world);
+        world.run_for(ms(2000));
+        [leader, follower].into_iter().for_each(|node| world.slow_down(node, 12));
+        world.run_for(ms(2000));
+        world.wipe(wiped);
+        world.start(wiped);
+        let rests = count(world, "copy gives way to pulls", |world| {
+            assert!(world.run_until(ms(60_000), |world| copies(world, wiped) == 2));
+        });
+        assert_eq!(rests, 0);
+    });
+}
+
+#[test]
 fn those_who_stay_share_the_leads_of_a_member_that_is_away() {
     assert_leads_are_shared(ms(60_000), 3);
 }

@@ -114,7 +114,7 @@ fn a_busy_source_does_not_take_its_own_delay_for_a_narrow_link() {
     tell(busy, |world| {
         let [leader, follower, wiped] = cast(world);
         world.run_for(ms(2000));
-        [leader, follower].into_iter().for_each(|node| world.slow_down(node, 12));
+        [leader, follower].into_iter().for_each(|node| world.slow_down(node, 60));
         world.run_for(ms(2000));
         world.wipe(wiped);
         world.start(wiped);

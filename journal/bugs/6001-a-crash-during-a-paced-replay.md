@@ -6,9 +6,9 @@
 
 **Cause.** A replay backed off as soon as any push had waited 250 ms. A few workers with short windows always wait that long behind a replay, though no backlog builds up.
 
-**Fix.** A replay gets one window in the time for which pushes wait, and gives way only as they pile up ([6000](../decisions/6000-a-returning-member-takes-a-copy.md)). The member had caught up in each run, and pushes stalled for STALLS.
+**Fix.** A replay gets one window in the time for which pushes wait, and gives way only as they pile up ([6000](../decisions/6000-a-returning-member-takes-a-copy.md)). The member had caught up in each of three runs, and pushes stalled for 0.6, 0.7 and 0.1 s.
 
-**Cost.** Such workers slow down until the member is back. They saved 19 pushes a second of the 36 offered, against 24 to 30 before and 18 with 0.4.0.
+**Cost.** Such workers slow down until the member is back. They saved 18 to 19 pushes a second of the 36 offered, against 24 to 30 before and 18 with 0.4.0.
 Where pushes do pile up and the rows are large, a replay is as slow as before, and that stays a known issue.
 
 **Test.** `test_a_crash_half_a_minute_after_a_return_stalls_no_push`, and `a_replay_gets_one_window_for_each_wait_of_the_pushes_and_always_gains`.

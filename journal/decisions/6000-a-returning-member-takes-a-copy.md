@@ -15,11 +15,31 @@ It then sent one quarter of a piece at a time, and rested after each. With that 
 - **A copier answers freshness proofs** with what it knew before, from level 4 on. Without that, a second fault would stop pulls, which a stale member keeps going. `model/src/copier.rs` shows that it may answer with nothing less.
 - **A busy source is never gentle.** Nor is one whose group has no majority without the copier, and no throttle holds that back.
 - **Replays and copies share one pace** (`catch_up_bytes_per_s`): one window of 16 MiB in the time for which the node's pushes wait. The window shrinks to nothing as late pushes pile up from 4 to 8 MiB. This replaces the four states of pressure and the backoff of [4900](4900-a-replay-gets-the-spare-time.md).
-  A replay still gains at least a quarter of what is logged, and a copy moves at least half.
+  A replay still gains at least a quarter of what is logged, and a copy moves at least as much.
 
 ## Measured
 
-RESULTS
+These are mostly single runs, on a machine that compilers kept full. The rig reads its servers' state every 5 s. The earlier builds are 0.5.0 and main before this change, and the later ones also have turns of 30 ms in a crowd. No step failed or was skipped.
+
+```sh
+benchmarks/crowd/rig.py embedps cut --workers 700 --byte-ns 14 --packet-us 30 --load 0.4 --shards 4 \
+    --rows 1200000 --lasts 45 --log-limit 1500MiB
+```
+
+| case | all serve after, s: before | after | slowest push, s: before | after |
+|---|--:|--:|--:|--:|
+| `cut`, with 2.6 times as much log as rows | 35, 35 | 15, 15* | 1.6, 2.7 | 2.4, 2.5* |
+| `pause` | 35 | 15, 20* | 1.6 | 2.3, **9.8*** |
+| `kill` | 40 | 20* | 2.2 | 2.1* |
+| 3 million rows and a cut of 20 s, so half as much log as rows | 20 | 20* | 2.0 | 2.9* |
+| a log of 300 MiB and a cut of 25 s, which forces a copy | 25 | **25**, 15* | 2.2 | 2.6, **5.7*** |
+| the same with the rig's usual costs, at half load | 15 | 10 | 0.4 | 0.8 |
+
+\* With a least pace for copies of half of what is logged. On these servers that alone took all the spare time, so it is now a quarter.
+
+The copies themselves took 10 to 13 s after the cut and the pause. The forced ones took 18 to 20 s in place of 20 to 22, on sources that were full, and 6 s in place of 8 to 11 with the usual costs.
+So a copy is now bound by the time that its source has to spare. With `sets.py zone` on two sets, all six copies had ended 10 s after the return, and the slowest push took 1.3 s.
+The order for a copy and the new pace were not timed apart, except that the forced copies and the large rows show the pace alone. **None of this has run on many machines at the time of writing.**
 
 ## What failed, and what was not built
 

@@ -47,8 +47,8 @@ const MAX_PARCELS_UNDER_WAY: usize = 64;
 const MAX_PIECE_SCALE: usize = 4;
 /// Narrow rows take up to this many times their piece once they are installed.
 const MEMORY_PER_PIECE_BYTE: u64 = 4;
-/// However long pushes wait, copies may move so much for each byte that the node logs. That is about a seventh of its time.
-const ROW_BYTES_PER_LOG_BYTE: f64 = 0.5;
+/// However long pushes wait, copies may move so much for each byte that the node logs. A replay gains as much.
+const ROW_BYTES_PER_LOG_BYTE: f64 = 0.25;
 const LOG_RATE_SPAN: Duration = Duration::from_secs(1);
 
 /// The pace at which all of a node's checkpoints and copies go.

@@ -62,6 +62,10 @@ class Run:
     def saved_after_s(self, steps: int) -> int | None:
         return next((it for it in range(self.seconds + 1) if self.steps("saved", range(it)) >= steps), None)
 
+    def first_steps_s(self) -> str:
+        spread = self.report["speed"].get("first_step_ms", {})
+        return ", ".join(f"{ms / 1e3:.0f}" if (ms := spread.get(it)) else "unknown" for it in ("p50", "max"))
+
     def serving_after_s(self, since: int) -> int | None:
         stale = [sum(it.get("replicas_not_serving", 0) for it in sample) for sample in self.samples]
         return next((it - since for it in range(since, self.seconds) if not any(stale[it:])), None)

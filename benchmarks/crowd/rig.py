@@ -64,6 +64,7 @@ def options_parser(description: str, scenarios: Sequence[str] = SCENARIOS) -> ar
     add("--seconds", type=int, default=90)
     add("--after", type=int, default=5, help="when the fault begins")
     add("--lasts", type=int, default=20)
+    add("--prefetch", action="store_true", help="each step's rows are pulled during the step before")
     add("--shards", type=int, default=3)
     add("--grace", type=int, default=60, help="a server that is silent for longer is rebuilt elsewhere")
     add("--rows", type=int, default=150_000)
@@ -155,7 +156,7 @@ class Rig:
             f"bench --address {self.seeds} --rows {options.rows} --workers {options.workers} --json "
             f"--drop-overdue --ids-per-step {ids} "
             f"--period {1e3 * period_s:.0f}ms --warmup {warmup_ms:.0f}ms --seconds {options.seconds} "
-            f"{start}"
+            f"{start} {'--prefetch' * options.prefetch}"
         )
         # Each worker's thread would take a huge page. The child inherits this.
         ctypes.CDLL(None).prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0)
@@ -243,7 +244,8 @@ def tell(run: Run, options: argparse.Namespace) -> range:
         # All first steps are work for so long. Its first half also has the connections.
         work_s = min(run.seconds, round(options.workers / run.steps_per_s))
         phases = {"start": range(work_s // 2), "rest": range(work_s // 2, work_s)}
-        print(f"seconds until all first steps are saved: {run.saved_after_s(options.workers)}; ", end="")
+        print(f"seconds until as many steps as workers are saved: {run.saved_after_s(options.workers)}")
+        print(f"until half and all of the first steps are: {run.first_steps_s()}; ", end="")
         print(f"at the capacity they take {options.workers / run.steps_per_s:.0f}")
     elif options.scenario in STEADY_SCENARIOS:
         phases = {"early": range(run.seconds // 3), "late": range(run.seconds // 3, run.seconds)}

@@ -152,6 +152,12 @@ pub(crate) fn worst_served_share(steps: &[Step], job: &Job) -> f64 {
     saved.first().map_or(0.0, |least| f64::from(*least) / f64::from(saved[saved.len() / 2].max(1)))
 }
 
+/// For each worker, from when its first step was due until that was saved.
+pub(crate) fn first_steps(steps: &[Step]) -> Spread {
+    let of_workers = steps.chunk_by(|a, b| a.worker == b.worker);
+    Spread::of(of_workers.map(|steps| ms(steps[0].done_us)))
+}
+
 fn done_in<'a>(steps: &'a [Step], window: &Range<Duration>) -> impl Iterator<Item = &'a Step> {
     steps.iter().filter(|step| {
         let done = step.done_us.map(|micros| step.due() + Duration::from_micros(micros.into()));

@@ -57,6 +57,8 @@ pub(crate) struct Speed {
     pub(crate) other_shards_pull_ms: Option<Spread>,
     /// On `bursts`: of the workers with the smallest steps.
     pub(crate) smallest_steps: Option<Latency>,
+    /// With `--cold`: from the start until a worker's first step was saved.
+    pub(crate) first_step_ms: Option<Spread>,
     pub(crate) backlog_grows: bool,
     /// See [`figures::backlog_growth`].
     pub(crate) backlog_growth: f64,
@@ -216,6 +218,7 @@ impl Speed {
                     counts,
                 )
             }),
+            first_step_ms: job.cold.then(|| figures::first_steps(steps)),
             backlog_grows,
             backlog_growth: figures::backlog_growth(steps, job),
             growing_lag: growing_lag.cloned(),

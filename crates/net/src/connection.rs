@@ -28,7 +28,7 @@ use crate::route::{Route, cork};
 use crate::secret::Secret;
 use crate::traffic::{Packets, tcp_info};
 use crate::{
-    Callee, Credentials, Error, Names, Pass, Purpose, Reader, Writer, handshake, identity, tls, tunnel,
+    Callee, Credentials, Error, Names, Pass, Purpose, Reader, SendQueue, Writer, handshake, identity, tls, tunnel,
 };
 
 /// How long sent bytes may go unconfirmed. A process that is paused for three seconds keeps its connections.
@@ -255,6 +255,7 @@ async fn enter(
     held: &Held,
 ) -> Result<Connection, Error> {
     let (ours, socket) = (credentials.versions(), stream.as_raw_fd());
+    SendQueue(socket).expect_dialogue();
     let (greetings, mut stream) = if let Some(connector) = &held.connector {
         let mut stream = tls::connect(connector, tls::server_name(address)?, stream).await?;
         (Greetings::call(&mut stream, purpose, secret, ours).await?, stream)
@@ -265,6 +266,7 @@ async fn enter(
             return Err(Error::WrongSecret);
         }
         if let Route::Direct(binding) = route {
+            SendQueue(socket).expect_dialogue();
             let pass = greetings.prove(&mut stream, secret, &binding).await?;
             let reached = identity::hear(&mut stream).await?;
             let (input, output) = stream.into_split();
@@ -294,11 +296,13 @@ pub async fn accept(
             // Each of the node's two turns is one packet. Closing the socket sends what is held back too.
             cork(&stream, true);
             let greetings = in_time(HANDSHAKE_TIMEOUT, Greetings::answer(&mut stream, ours)).await?;
+            SendQueue(socket).expect_dialogue();
             let route = Route::offer(&mut stream).await?;
             if let Route::Direct(binding) = route {
                 cork(&stream, true);
                 let (purpose, pass) = greetings.check(&mut stream, held.secrets(), &binding).await?;
                 identity::say(&mut stream, &own).await?;
+                SendQueue(socket).expect_dialogue();
                 cork(&stream, false);
                 return Ok((purpose, join(socket, stream.into_split(), pass, own)));
             }
@@ -353,9 +357,11 @@ async fn in_time<T>(
 async fn dial(to: SocketAddr, purpose: Purpose) -> Result<TcpStream, Error> {
     let socket = socket_for(to)?;
     let socket = if purpose == Purpose::Client { crate::descriptors::move_up(socket)? } else { socket };
-    if purpose == Purpose::Peer(Lane::Control) {
+    match purpose {
+        Purpose::Client => SendQueue(socket.as_raw_fd()).prepare_call(),
         // Set before the connection is made, it holds for both ways.
-        let _ = SockRef::from(&socket).set_tcp_mss(CONTROL_SEGMENT_BYTES);
+        Purpose::Peer(Lane::Control) => _ = SockRef::from(&socket).set_tcp_mss(CONTROL_SEGMENT_BYTES),
+        Purpose::Peer(_) => {}
     }
     let stream = timeout(CONNECT_TIMEOUT, socket.connect(to)).await.map_err(|_| Error::TimedOut)??;
     // Dialling a dead local port often enough connects a socket to itself, which blocks the port.

@@ -17,6 +17,8 @@ const SO_BUF_LOCK: libc::c_int = 72;
 const RECEIVE_LOCK: libc::c_int = 2;
 /// Linux's own first size. With less, a window holds no two segments of the largest MTU.
 const MIN_RECEIVE_BYTES: usize = 128 << 10;
+/// What a new connection between a worker and a node may have unread. A shard's part of a large step then arrives in one go.
+const FIRST_RECEIVE_BYTES: usize = 1 << 20;
 
 /// What a connection has been given and has not delivered. It means nothing once its [`Writer`] is dropped.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +41,25 @@ impl SendQueue {
     /// Has the kernel confirm what arrives next together with the reply to it. After a pause it confirms each packet by itself.
     pub(crate) fn expect_dialogue(self) {
         self.set(libc::IPPROTO_TCP, libc::TCP_QUICKACK, 0 as libc::c_int);
+    }
+
+    /// Gives a new connection at once the receive buffer that the kernel would let it grow to, within the bound `bytes`.
+    ///
+    /// The kernel begins with a window of one or two large segments. The first rows then come in half segments, each of which is
+    /// confirmed, and a receiver that is busy closes the window again and again. `SO_RCVBUF` is capped, and would end the kernel's
+    /// own tuning. But the kernel also enlarges a buffer to twice its low-water mark, and leaves it so when the mark is taken back.
+    pub fn widen_unread(self, bytes: usize) {
+        for mark_bytes in [bytes.min(FIRST_RECEIVE_BYTES) / 2, 1] {
+            self.set(libc::SOL_SOCKET, libc::SO_RCVLOWAT, mark_bytes as libc::c_int);
+        }
+    }
+
+    /// For a worker's socket that is about to connect. The last packet of TCP's handshake then travels with the greeting.
+    pub(crate) fn prepare_call(self) {
+        self.widen_unread(FIRST_RECEIVE_BYTES);
+        // Older kernels have clamped the window to the mark, and would choose a scale with which it could never grow.
+        self.set(libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, 0 as libc::c_int);
+        self.expect_dialogue();
     }
 
     /// Keeps the bytes that wait to be read from the same socket to about so many. Left alone, the kernel lets them grow to tens of

@@ -15,6 +15,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::panic::Location;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -22,6 +23,8 @@ use std::time::{Duration, Instant};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::task::{AbortHandle, JoinError, JoinSet};
+
+use crate::SendQueue;
 
 /// After a failed `accept`, which most likely lacked a descriptor.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -58,6 +61,8 @@ pub fn spawn<F: Future<Output = bool> + Send + 'static>(
     seats: usize,
     attend: impl Fn(TcpStream, SocketAddr, u64) -> F + Send + 'static,
 ) -> io::Result<AbortHandle> {
+    // Callers speak first, and each connection inherits this.
+    SendQueue(listener.as_raw_fd()).expect_dialogue();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let workers = Handle::try_current().unwrap_or_else(|_| runtime.handle().clone());
     let listener = {

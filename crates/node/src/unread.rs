@@ -46,7 +46,9 @@ impl Unread {
         let mut sockets = self.sockets();
         sockets.insert(id, socket);
         let share_bytes = self.bound_bytes / sockets.len().next_power_of_two();
-        if share_bytes < self.share_bytes.fetch_min(share_bytes, Relaxed) {
+        let has_fallen = share_bytes < self.share_bytes.fetch_min(share_bytes, Relaxed);
+        socket.widen_unread(self.limit_bytes());
+        if has_fallen {
             sockets.values().for_each(|socket| socket.limit_unread(self.limit_bytes()));
         } else {
             socket.limit_unread(self.limit_bytes());

@@ -44,15 +44,17 @@ pub(super) async fn run(driver: Arc<Driver>, node: Address, outbox: Outbox, hold
                 let needs_echo = is_in_doubt && pass.access.levels.newest >= Level::FOURTH;
                 let echo = needs_echo.then(|| driver.lock().core.echo_for(&node)).flatten();
                 let socket = writer.send_queue();
+                driver.release_held(&node, pass.access.levels);
                 let releasing = async {
                     loop {
-                        driver.release_held(&node, pass.access.levels);
                         holds.notified().await;
+                        driver.release_held(&node, pass.access.levels);
                     }
                 };
                 let writing = async {
                     if pass.access.levels.newest >= Level::THIRD {
-                        writer.write(introduction::request()).await?;
+                        outbox.filled().await;
+                        outbox.queue_first(introduction::request());
                     }
                     if let Some(echo) = echo {
                         writer.write(echo).await?;

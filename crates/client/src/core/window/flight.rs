@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use embedps_protocol::{ShardId, Time};
 
-use super::Window;
+use super::{Session, Window};
 use crate::core::budget::Retry;
 use crate::core::context::Context;
 use crate::core::overdue::Overdue;
@@ -86,11 +86,15 @@ impl Window {
     ///
     /// If the last part waited as long, this wait suggests no election, and a question that is still open is enough. Otherwise a
     /// crowd asks nodes of release 0.4.0 once more after a period, since those send no news.
+    ///
+    /// A crowd's first pushes all wait, so the question travels with the opening of the session, and stands for the first push too.
     fn watch_for_election(&mut self, cx: &mut Context) -> Option<Time> {
         let (election, period) = (cx.limits.resend / 2, cx.crowd.period(&cx.limits));
         let is_usual = self.last_wait >= election;
+        let is_first = cx.crowd.is_large(&cx.limits) && self.answered.at == Time::default();
         let ask_at = self.waiting_since.max(self.met_leader_at)
             + match self.enquiries {
+                0 if is_first && matches!(self.session, Session::Opening { .. }) => Duration::ZERO,
                 0 => election,
                 1 if !is_usual && cx.has_met_older_node && cx.crowd.is_large(&cx.limits) => {
                     period.max(2 * election)
@@ -101,7 +105,7 @@ impl Window {
             return Some(ask_at);
         }
         // A follower announces a new leader first to the clients that asked most recently.
-        cx.ask_heirs(self.shard, if is_usual { Duration::MAX } else { election });
+        cx.ask_heirs(self.shard, if is_usual || is_first { Duration::MAX } else { election });
         self.enquiries += 1;
         self.watch_for_election(cx)
     }

@@ -20,6 +20,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::failures::{Callers, Failures};
+use super::first_map::FirstMap;
 use super::home::Home;
 use super::matrices::Destinations;
 use super::panics::{Unanswered, catch_panic, error_of};
@@ -68,6 +69,7 @@ pub(super) struct State {
     /// What the pushes that were given up had waited for, until that is reported.
     abandoned: Vec<Outage>,
     seeds: BTreeSet<Address>,
+    pub first_map: FirstMap,
     links: QuickMap<Address, Link>,
     pub tasks: Vec<AbortHandle>,
     /// What every call fails with, once the client has panicked.
@@ -90,7 +92,8 @@ struct Link {
     outbox: Outbox,
     failure: Option<embedps_net::Error>,
     has_answered: bool,
-    /// Requests that an older node could not decode. They wait for the link's task, which knows the node's levels.
+    /// Requests that an older node could not decode, and those for the [first map](FirstMap). They wait for the link's task, which
+    /// knows the node's levels.
     held: Vec<Request>,
     holds: Arc<Notify>,
 }
@@ -252,6 +255,7 @@ impl Driver {
             seeds: config.addresses.iter().cloned().collect(),
             core: Core::new(config.addresses, config.limits, embedps_net::random(), embedps_net::now())
                 .with_session_keys(embedps_net::random),
+            first_map: FirstMap::default(),
             waiters: BTreeMap::new(),
             last_push: CallId(0),
             is_closing: false,
@@ -409,11 +413,19 @@ impl Driver {
     /// Sends the requests that are held for a node that speaks these levels, or refuses them in its place.
     pub(super) fn release_held(self: &Arc<Self>, node: &Address, levels: Levels) {
         let _ = self.act(|state, now| {
-            let Some(link) = state.links.get_mut(node) else { return };
+            let State { core, links, first_map, .. } = state;
+            let is_awaited = |seed: &_| links.get(seed).is_some_and(|it| it.reached.is_some() && !it.has_answered);
+            let is_map_due = core.map().is_none() && first_map.is_due(now, is_awaited);
+            let Some(link) = links.get_mut(node) else { return };
+            let for_map = link.held.extract_if(.., |it| it.cluster.is_none()).last();
+            if let Some(request) = for_map.filter(|_| is_map_due) {
+                first_map.note_asked(now, node);
+                _ = link.outbox.send(request);
+            }
             for mut request in link.held.drain(..) {
                 request.op.adapt_to(levels);
                 match levels.refuse_for(node, &request.op).map(|it| Response::bare(request.id, Ok(it))) {
-                    Some(refusal) => state.core.handle_response(now, node, refusal),
+                    Some(refusal) => core.handle_response(now, node, refusal),
                     None => _ = link.outbox.send(request),
                 }
             }
@@ -432,7 +444,7 @@ impl Driver {
 
     fn carry_out(self: &Arc<Self>, state: &mut State, output: Output, filled: &mut Vec<(Address, Outbox)>) {
         match output {
-            Output::Send(node, request) if request.op.level() > Level::SECOND => {
+            Output::Send(node, request) if request.op.level() > Level::SECOND || state.core.map().is_none() => {
                 self.outbox(state, node.clone());
                 state.links[&node].held.push(request);
                 state.links[&node].holds.notify_one();

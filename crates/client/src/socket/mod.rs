@@ -9,6 +9,7 @@ mod driver;
 mod edit_notes;
 mod edits;
 mod failures;
+mod first_map;
 mod flow;
 mod handles;
 mod home;
@@ -133,6 +134,7 @@ impl Client {
             },
             Instant::now(),
         );
+        client.driver().lock().first_map.fit_into(patience.span());
         let (mut wait, mut has_met_seed) = (patience.begin(), false);
         let check = |state: &mut State, now, _| {
             if state.core.map().is_some() {

@@ -148,6 +148,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_new_socket_is_widened_only_as_far_as_its_bound_and_still_reads_single_bytes() {
+        for (bound_bytes, least_bytes) in [(400 << 10, 300 << 10), (usize::MAX, 700 << 10)] {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let (mut receiver, _) = listener.accept().unwrap();
+            SendQueue(receiver.as_raw_fd()).widen_unread(bound_bytes);
+            let size_bytes = memory_info(receiver.as_raw_fd())[RECEIVE_BOUND] as usize;
+            assert!((least_bytes..=bound_bytes.min(FIRST_RECEIVE_BYTES)).contains(&size_bytes), "{size_bytes}");
+            sender.write_all(&[7]).unwrap();
+            assert_eq!(receiver.read(&mut [0; 100]).unwrap(), 1);
+        }
+    }
+
+    #[test]
     fn a_socket_that_was_read_quickly_holds_no_more_than_its_bound_once_it_is_not() {
         const BOUND_BYTES: usize = 512 << 10;
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();

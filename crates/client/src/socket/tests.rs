@@ -1,49 +1,74 @@
 //! A client of a node that gives out its map, and answers nothing else.
 
 use std::pin::pin;
+use std::sync::atomic::AtomicUsize;
 
 use embedps_net::Connection;
 use embedps_protocol::{Answer, Identity, Op, Request, Response, ShardId, WorkerMapUpdate};
 use futures_util::FutureExt;
 use tokio::net::TcpListener;
+use tokio::sync::Barrier;
 
 use super::*;
 use crate::core::tests::{cluster_map, table};
 
 const FOREVER: Duration = Duration::MAX;
 
-async fn connect() -> Client {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (address, map) =
-        (Address::from(listener.local_addr().unwrap().to_string().as_str()), Arc::new(cluster_map(2)));
-    let own = Identity { name: address.clone(), cluster: Some(map.cluster) };
-    tokio::spawn(async move {
-        while let Ok((stream, _)) = listener.accept().await {
-            let accepted = embedps_net::accept(stream, own.clone(), &Credentials::default()).await;
-            let (Connection { mut reader, mut writer, .. }, map) = (accepted.unwrap().1, map.clone());
-            tokio::spawn(async move {
-                let introduction = reader.read().await;
-                assert!(matches!(introduction, Ok(Request { op: Op::Introduce { .. }, .. }) | Err(_)));
-                while let Ok(Request { id, op: Op::WorkerMap { .. }, .. }) = reader.read().await {
-                    let _ = writer
-                        .write(Response::bare(id, Ok(Answer::WorkerMap(WorkerMapUpdate::whole(&map).into()))))
-                        .await;
+/// Seeds that greet nobody until all of them have been called, and ignore the first few requests for the map.
+/// Returns a client that has connected, and the count of those requests.
+async fn connect_to(seeds: usize, ignored: usize, timeout: Duration) -> (Client, Arc<AtomicUsize>) {
+    let (map, asked) = (Arc::new(cluster_map(2)), Arc::<AtomicUsize>::default());
+    let (mut addresses, all_called) = (Vec::new(), Arc::new(Barrier::new(seeds)));
+    for _ in 0..seeds {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        addresses.push(Address::from(listener.local_addr().unwrap().to_string().as_str()));
+        let own = Identity { name: addresses.last().unwrap().clone(), cluster: Some(map.cluster) };
+        let (map, asked, mut all_called) = (map.clone(), asked.clone(), Some(all_called.clone()));
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                if let Some(all_called) = all_called.take() {
+                    all_called.wait().await;
                 }
-            });
-        }
-    });
+                let accepted = embedps_net::accept(stream, own.clone(), &Credentials::default()).await;
+                let Connection { mut reader, mut writer, .. } = accepted.unwrap().1;
+                let (map, asked) = (map.clone(), asked.clone());
+                tokio::spawn(async move {
+                    let introduction = reader.read().await;
+                    assert!(matches!(introduction, Ok(Request { op: Op::Introduce { .. }, .. }) | Err(_)));
+                    while let Ok(Request { id, op: Op::WorkerMap { .. }, .. }) = reader.read().await {
+                        if asked.fetch_add(1, Ordering::Relaxed) >= ignored {
+                            let answer = Answer::WorkerMap(WorkerMapUpdate::whole(&map).into());
+                            let _ = writer.write(Response::bare(id, Ok(answer))).await;
+                        }
+                    }
+                });
+            }
+        });
+    }
     let config = Config {
-        addresses: vec![address],
+        addresses,
         cluster: None,
         credentials: Sources::default(),
         limits: Limits { max_unacknowledged: 1, ..Limits::default() },
     };
-    Client::connect(config, FOREVER).await.unwrap()
+    (Client::connect(config, timeout).await.unwrap(), asked)
+}
+
+#[tokio::test]
+async fn of_three_slow_seeds_one_is_asked_for_the_map() {
+    let (_client, asked) = connect_to(3, 0, FOREVER).await;
+    assert_eq!(asked.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
+async fn a_seed_that_hangs_after_its_handshake_is_passed_over_within_a_short_timeout() {
+    let (_client, asked) = connect_to(2, 1, Duration::from_secs(4)).await;
+    assert_eq!(asked.load(Ordering::Relaxed), 2);
 }
 
 /// One call of each kind is waiting without a timeout when `cause` is called.
 async fn all_calls_fail_after(cause: impl FnOnce(&Arc<Driver>)) {
-    let (client, table, ids) = (connect().await, &table(1, 1), &Vec::from_iter(0..50));
+    let (client, table, ids) = (connect_to(1, 0, FOREVER).await.0, &table(1, 1), &Vec::from_iter(0..50));
     let (keys, gradients) = ([Keys { table, ids }], [Gradients { table, ids, values: &[1.0; 50] }]);
     let ack = client.push_many(&gradients, FOREVER).await.unwrap();
     ack.note_saved(ack.routing().ranges.of(ShardId(0)).unwrap());

@@ -314,6 +314,22 @@ fn a_push_in_a_crowds_line_costs_one_question_in_two_turns() {
 }
 
 #[test]
+fn a_crowd_asks_for_an_heir_as_it_opens_its_session_and_not_again_for_its_first_push() {
+    let mut story = Story::new(1, Limits { first_credit_bytes: 0, ..Limits::default() });
+    story.clients = 3000;
+    story.pull(&[0], Skip::Nothing, FOREVER);
+    let [pull] = story.expect();
+    story.reply(&pull, Ok(Answer::Rows(vec![0; 4].into())));
+    story.push(&[0], Skip::Nothing).unwrap();
+    let [open] = story.expect();
+    assert_eq!(story.enquiries.len(), 1);
+    story.reply(&open, super::pushes::session(&open, 1));
+    story.running.clear();
+    story.wait_ms(TURN_MS);
+    assert!(story.swallowed.is_empty());
+}
+
+#[test]
 fn a_crowds_first_pull_is_neither_hedged_nor_timed_out_while_its_rows_keep_coming() {
     let mut story = Story::new(8, Limits::default());
     story.clients = 3000;

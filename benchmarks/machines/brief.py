@@ -27,6 +27,7 @@ LEAST_PERCENT, LEAST_OVERLOAD_SHARE = 75, 0.85
 # A backlog is gone once it has been less than the reference's work of one second for so long.
 CALM_S = 10
 MOST_RECOVERY_S = 60
+MOST_START_PERIODS = 1.5
 
 
 class Brief:
@@ -63,8 +64,14 @@ class Brief:
 
     def tell(self, line: str, run: results.Run, is_met: bool, figures: str) -> None:
         """No target is met by a run with a wrong answer or a failed step."""
-        failed = steps(run, "failed")
-        outcome = f"{sum(failed)} steps failed, {sum(steps(run, 'skipped'))} skipped; the promises were kept"
+        failed, skipped = steps(run, "failed"), steps(run, "skipped")
+        outcome = f"{sum(failed)} steps failed, {sum(skipped)} skipped"
+        if any(skipped):
+            # Earlier steps may begin a whole period late, and these only until the window closes.
+            outcome += (
+                f", of which {sum(skipped[-math.ceil(run['job']['period_ms'] / 1e3) :])} in the last period"
+            )
+        outcome += "; the promises were kept"
         text = f"{figures}; {outcome}" if run.get("correct") else "the promises were not shown to be kept"
         self.machine.tell(line + self.suffix, is_met and bool(run.get("correct")) and not any(failed), text)
 
@@ -183,13 +190,15 @@ def at_once(machine: Machine, percent: str = str(LEAST_PERCENT)) -> None:
         return
     brief = Brief(machine)
     load = brief.reference() * int(percent) / 100
-    run = brief.load("at-once", load, max(WINDOW_S, 2 * brief.period_s(load)), is_cold=True)
+    period_s = brief.period_s(load)
+    run = brief.load("at-once", load, max(WINDOW_S, 3 * period_s), is_cold=True)
     if machine.is_observer:
-        totals = enumerate(itertools.accumulate(steps(run, "saved")), 1)
-        saved = next(
-            (f"after {at} s" for at, total in totals if total >= brief.workers), "only after the window"
-        )
-        brief.tell("at-once", run, True, f"at {percent}%, as many steps as workers were saved {saved}")
+        spread = run["speed"]["first_step_ms"] if run.get("correct") else {}
+        half_s, last_s = ((spread.get(it) or math.inf) / 1e3 for it in ("p50", "max"))
+        is_met = last_s <= MOST_START_PERIODS * period_s and not any(steps(run, "skipped"))
+        figures = f"at {percent}%, half of the first steps were saved after {half_s:.0f} s"
+        figures += f", and the last after {last_s:.0f} s or {last_s / period_s:.2f} periods"
+        brief.tell("at-once", run, is_met, figures)
 
 
 def fault(machine: Machine, name: str, seconds: str, percent: str = "50") -> None:

@@ -28,7 +28,8 @@ use crate::route::{Route, cork};
 use crate::secret::Secret;
 use crate::traffic::{Packets, tcp_info};
 use crate::{
-    Callee, Credentials, Error, Names, Pass, Purpose, Reader, SendQueue, Writer, handshake, identity, tls, tunnel,
+    Callee, Credentials, Error, Names, Pass, Purpose, Reader, SendQueue, Writer, handshake, identity, tls,
+    tunnel,
 };
 
 /// How long sent bytes may go unconfirmed. A process that is paused for three seconds keeps its connections.

@@ -155,7 +155,10 @@ mod tests {
             let (mut receiver, _) = listener.accept().unwrap();
             SendQueue(receiver.as_raw_fd()).widen_unread(bound_bytes);
             let size_bytes = memory_info(receiver.as_raw_fd())[RECEIVE_BOUND] as usize;
-            assert!((least_bytes..=bound_bytes.min(FIRST_RECEIVE_BYTES)).contains(&size_bytes), "{size_bytes}");
+            assert!(
+                (least_bytes..=bound_bytes.min(FIRST_RECEIVE_BYTES)).contains(&size_bytes),
+                "{size_bytes}"
+            );
             sender.write_all(&[7]).unwrap();
             assert_eq!(receiver.read(&mut [0; 100]).unwrap(), 1);
         }

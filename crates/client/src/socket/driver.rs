@@ -414,7 +414,8 @@ impl Driver {
     pub(super) fn release_held(self: &Arc<Self>, node: &Address, levels: Levels) {
         let _ = self.act(|state, now| {
             let State { core, links, first_map, .. } = state;
-            let is_awaited = |seed: &_| links.get(seed).is_some_and(|it| it.reached.is_some() && !it.has_answered);
+            let is_awaited =
+                |seed: &_| links.get(seed).is_some_and(|it| it.reached.is_some() && !it.has_answered);
             let is_map_due = core.map().is_none() && first_map.is_due(now, is_awaited);
             let Some(link) = links.get_mut(node) else { return };
             let for_map = link.held.extract_if(.., |it| it.cluster.is_none()).last();
@@ -444,7 +445,9 @@ impl Driver {
 
     fn carry_out(self: &Arc<Self>, state: &mut State, output: Output, filled: &mut Vec<(Address, Outbox)>) {
         match output {
-            Output::Send(node, request) if request.op.level() > Level::SECOND || state.core.map().is_none() => {
+            Output::Send(node, request)
+                if request.op.level() > Level::SECOND || state.core.map().is_none() =>
+            {
                 self.outbox(state, node.clone());
                 state.links[&node].held.push(request);
                 state.links[&node].holds.notify_one();

@@ -91,7 +91,8 @@ impl Window {
     fn watch_for_election(&mut self, cx: &mut Context) -> Option<Time> {
         let (election, period) = (cx.limits.resend / 2, cx.crowd.period(&cx.limits));
         let is_usual = self.last_wait >= election;
-        let is_first = cx.crowd.is_large(&cx.limits) && self.answered.at == Time::default();
+        let is_first =
+            cx.crowd.is_large(&cx.limits) && !cx.has_met_older_node && self.answered.at == Time::default();
         let ask_at = self.waiting_since.max(self.met_leader_at)
             + match self.enquiries {
                 0 if is_first && matches!(self.session, Session::Opening { .. }) => Duration::ZERO,

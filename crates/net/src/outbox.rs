@@ -74,7 +74,7 @@ impl Outbox {
         self.push(frame(codec::encode(message)))
     }
 
-    /// Puts a short message ahead of all others, whatever the bound, so that it shares their packet. No writer may be at work.
+    /// Puts a message ahead of all others, whatever the bound, so that it shares their packet. No writer may be at work.
     pub fn queue_first(&self, message: impl Message) {
         let ((chunks, bytes), mut state) = (frame(codec::encode(message)), self.state());
         chunks.into_iter().rev().for_each(|chunk| state.chunks.push_front(Chunk::Whole(chunk)));

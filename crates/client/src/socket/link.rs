@@ -52,12 +52,12 @@ pub(super) async fn run(driver: Arc<Driver>, node: Address, outbox: Outbox, hold
                     }
                 };
                 let writing = async {
-                    if pass.access.levels.newest >= Level::THIRD {
-                        outbox.filled().await;
-                        outbox.queue_first(introduction::request());
+                    match echo {
+                        Some(echo) => outbox.queue_first(echo),
+                        None => outbox.filled().await,
                     }
-                    if let Some(echo) = echo {
-                        writer.write(echo).await?;
+                    if pass.access.levels.newest >= Level::THIRD {
+                        outbox.queue_first(introduction::request());
                     }
                     writer.drain(&outbox).await
                 };

@@ -27,3 +27,4 @@ These patches hold code that was tried and not merged. Each applies to the code 
 | [5024-sets-of-a-fleet](5024-sets-of-a-fleet.patch) | [Why a replica set stayed overloaded, and what cured it](../measurements/5024-why-a-replica-set-stayed-overloaded.md) |
 | [5024-switches](5024-switches.patch) | [Why a replica set stayed overloaded, and what cured it](../measurements/5024-why-a-replica-set-stayed-overloaded.md) |
 | [5028-the-first-model](5028-the-first-model.patch) | [The losses around `recover` in 0.4.0, and five rules against them](../reviews/5028-the-losses-around-recover.md) |
+| [6100-a-second-pull-waits-for-the-first-push](6100-a-second-pull-waits-for-the-first-push.patch) | [What a first step costs beside a later one](../decisions/6100-what-a-first-step-costs.md) |

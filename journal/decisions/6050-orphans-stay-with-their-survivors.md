@@ -30,7 +30,19 @@ These are the planner's copies for the loss of one node, and then for its replac
 | 24, 96, none | 12 | 24 + 22 | 12 + 12 | 4, 13 |
 | 26, 96, three | 12 | 30 + 6 | **44** + 6 | 3, 3 |
 
-On the rig, one of 12 servers was destroyed at 60% load (`sets.py lost --load 0.6 --grace 10 --rows 2400000 --seconds 90`). It took 3 copies in place of 9.
+On the rig, one of 12 servers was destroyed at 60% load (`sets.py lost --load 0.6 --grace 10 --rows 2400000 --seconds 90`).
+The new build had overflow checks, and the old one did not. No step failed.
+
+| | copies | seconds after the grace period until healthy, and until nothing moves | slowest push | skipped steps | elections |
+|---|--:|--:|--:|--:|--:|
+| before | 9 | 11, 25 | 4.7 s | 7 | 7 |
+| before, beside a compiler | 9 | 13, 27 | 6.7 s | 59 | 7 |
+| **now** | 3 | 11, 11 | 0.6 s | 0 | 1 |
+| **now** | 3 | 13, 13 | 0.6 s | 0 | 1 |
+| now, beside a compiler and the simulator | 3 | 65, 65 | 7.1 s | 312 | 18 |
+
+In the last run, leads went to and fro among nodes that seemed slow. We blame the other work on its cores, since the next two runs had none of it.
+The rig's cluster was healthy as soon before, since it stayed so during the needless moves. The one at full size did not, and has yet to be run again.
 
 ## What it costs
 

@@ -100,6 +100,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [0170: A leader that gets nothing done gives way](0170-a-leader-with-a-full-log.md)
 - [4540: Pulls, leads and shards leave a machine that falls behind](4540-the-slowest-machine.md) (partly superseded)
 - [4720: In a crowd, leads move only for a backlog, and come back quickly](4720-leads-move-only-for-a-backlog.md)
+- [6053: One controller for the slowest sets](6053-the-slowest-sets.md) (not merged)
 
 ## Rows, tables and memory
 

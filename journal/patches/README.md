@@ -28,3 +28,6 @@ These patches hold code that was tried and not merged. Each applies to the code 
 | [5024-switches](5024-switches.patch) | [Why a replica set stayed overloaded, and what cured it](../measurements/5024-why-a-replica-set-stayed-overloaded.md) |
 | [5028-the-first-model](5028-the-first-model.patch) | [The losses around `recover` in 0.4.0, and five rules against them](../reviews/5028-the-losses-around-recover.md) |
 | [6100-a-second-pull-waits-for-the-first-push](6100-a-second-pull-waits-for-the-first-push.patch) | [What a first step costs beside a later one](../decisions/6100-what-a-first-step-costs.md) |
+| [6053-a-model-of-513-servers](6053-a-model-of-513-servers.patch) | [One controller for the slowest sets (not merged)](../decisions/6053-the-slowest-sets.md) |
+| [6053-one-controller](6053-one-controller.patch) | [One controller for the slowest sets (not merged)](../decisions/6053-the-slowest-sets.md) |
+| [6053-shares-by-trial](6053-shares-by-trial.patch) | [One controller for the slowest sets (not merged)](../decisions/6053-the-slowest-sets.md) |

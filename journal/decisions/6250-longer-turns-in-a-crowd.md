@@ -82,4 +82,7 @@ An idle server took 1.5% of a core among 12 local nodes, and 1.3% among 150. It 
 ## A regression that these runs found
 
 At a load of 200%, e24f8251 saved 93% of the capacity, with 50 packets for a saved part. 5671c53e, which is before these changes, saved 66% with 72 packets, and a longer run with these changes 75% with 61.
-Goodput falls about 45 s into the run. Each figure is one run of `rig.py PROGRAM steady --load 2`, of 100 or 120 s, and the cause is not known.
+Goodput falls about 45 s into the run. Each figure is one run of `rig.py PROGRAM steady --load 2`, of 100 or 120 s.
+
+It is in the workers: those of 5671c53e saved 72% on servers of e24f8251. The servers still saved as many parts, 64 a second against 63, but got 39 pulls and 42 offers where they had got 59 and 60.
+So workers begin fewer steps, and the saved parts complete fewer. The longer run ended at 97 and 106%, so some of that work is made up later. We suspect how long a pull is held behind its worker's pushes since 2a498096, but did not test that.

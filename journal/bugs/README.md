@@ -521,6 +521,7 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [5401: Workers trained a swapped-out table in silence](5401-training-a-swapped-out-table.md)
 - [5402: `alter` reset settings that were not named](5402-alter-reset-other-settings.md)
 - [5403: At level 2, a swap could hit a table that had just got the name](5403-swap-by-name-at-level-2.md)
+- [6310: An `alter` put the present learning rate into the definition](6310-an-alter-took-the-present-rate.md)
 
 ## PyTorch
 

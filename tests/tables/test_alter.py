@@ -23,6 +23,20 @@ FIRST: dict[str, Any] = {
 }
 
 
+def test_the_definition_gets_the_present_rate_only_if_that_is_named(
+    cluster: Cluster, client: embedps.Client, name: str
+) -> None:
+    (table := client.table(name, **FIRST)).set_lr(0.125)
+    table.alter(max_gradient=10)
+    assert (table.optimizer.lr, table.lr) == (1.0, 0.125)
+    cluster.run("tables", "alter", name, "--max-gradient", "4")
+    table = client.table(name, **FIRST)
+    table.push([7], 8 * ONE).result()
+    assert (table.optimizer.lr, table.pull([7]).item()) == (1.0, -0.5)
+    table.alter(lr=0.125)
+    assert (table.optimizer.lr, table.lr) == (0.125, 0.125)
+
+
 def test_the_optimizer_gets_new_constants_and_keeps_its_state(client: embedps.Client, name: str) -> None:
     table = client.table(name, dim=1, optimizer=embedps.Adagrad(lr=1.0))
     table.push([7], 3 * ONE)
@@ -48,7 +62,7 @@ def test_an_alteration_changes_only_the_settings_that_it_names(client: embedps.C
         with pytest.raises(ValueError, match=f"would also change {effect}"):
             stale.alter(**arguments)
     stale.alter(max_gradient=10, expire_after=60)
-    assert (stale.lr, stale.optimizer) == (0.001, embedps.Adam(0.001, beta1=0.5, max_gradient=10))
+    assert (stale.lr, stale.optimizer) == (0.001, embedps.Adam(0.1, beta1=0.5, max_gradient=10))
     assert stale.lifetime == replace(lifetime, max_rows=2000, expire_after=60)
     stale.alter(lifetime=replace(stale.lifetime, expire_after=None))
     stale.alter(max_rows=None)

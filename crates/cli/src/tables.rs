@@ -10,7 +10,7 @@ use embedps_export::{Cloned, Job, Target};
 use embedps_net::Credentials;
 use embedps_table::{
     Admission, Alteration, Aspects, Capacity, Eviction, Occupancy, Optimizer, Portion, Rate, StateStorage,
-    Storage, Suspension, Table, TableSpec, Wire,
+    Storage, Suspension, Table, TableEdit, TableSpec, Wire,
 };
 
 use crate::options::{Cluster, duration};
@@ -250,8 +250,10 @@ async fn alter(job: &Job<'_>, name: &str, settings: &Settings, evicts_at_random:
             .await
             .map_err(|error| format!("{error:#}"))?;
     }
-    let alter = |table: &Table| -> Outcome<Alteration> {
-        Ok(Alteration { aspects: settings.aspects(), model: settings.apply(table.present_spec())? })
+    let alter = |table: &Table| -> Outcome<TableEdit> {
+        let alteration =
+            Alteration { aspects: settings.aspects(), model: settings.apply(table.present_spec())? };
+        Ok(TableEdit::altering(table, alteration, settings.lr.is_some()))
     };
     client.alter_named(name, alter, *patience).await?;
     Ok(format!("The table {name:?} has been altered."))

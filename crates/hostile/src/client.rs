@@ -279,6 +279,7 @@ fn edit_op(dice: &mut Dice, tables: &TableSet) -> Op {
         1 => TableEdit::SwapWith(name),
         2 => TableEdit::Free(name),
         3 => TableEdit::KeyedSwap { name, key: version % 4, since: version },
+        4 => TableEdit::AlterAtRate(Alteration { aspects, model }.into()),
         _ => TableEdit::Alter(Alteration { aspects, model }.into()),
     };
     Op::EditTable { id, version, edit }

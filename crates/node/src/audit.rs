@@ -20,7 +20,9 @@ pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
         | Op::Restore(RestoreStep::Vacate { id, .. }) => {
             format!("drop {}", table(id))
         }
-        Op::EditTable { id, edit: TableEdit::Alter(_), .. } => format!("alter {}", table(id)),
+        Op::EditTable { id, edit: TableEdit::Alter(_) | TableEdit::AlterAtRate(_), .. } => {
+            format!("alter {}", table(id))
+        }
         Op::EditTable {
             id,
             edit: TableEdit::Rename(_) | TableEdit::SwapWith(_) | TableEdit::KeyedSwap { .. },

@@ -12,7 +12,7 @@
 //!
 //! Level 4 adds a table's [fence](Table::fence) and [suspended lifetimes](TableSpec::suspended). Earlier workers get tables without those.
 //! A push to a table with a fence may say that it [uses a former name](embedps_table::PushVersion).
-//! It also adds [`Change::StagedBy`], which the catalog's log derives from a team's restore.
+//! It also adds [`Change::StagedBy`], which the catalog's log derives from a team's restore, and [`TableEdit::AlterAtRate`].
 //! [`Op::Watch`] and [`Op::Echo`] are new too, and a node that knows them serves them at every level.
 
 use std::sync::Arc;
@@ -68,6 +68,7 @@ impl Levels {
 fn level_of_edit(edit: &TableEdit) -> Level {
     match edit {
         TableEdit::Alter(alteration) => Level::of_specs([&alteration.model]),
+        TableEdit::AlterAtRate(_) => Level::FOURTH,
         TableEdit::Rename(_) | TableEdit::SwapWith(_) | TableEdit::Free(_) => Level::FIRST,
         TableEdit::Drop | TableEdit::KeyedSwap { .. } => Level::SECOND,
     }
@@ -145,6 +146,11 @@ impl Op {
     /// of another cluster, which is at a later level.
     pub fn adapt_to_level(&mut self, level: Level) {
         match self {
+            Self::KeyedEdit(keyed) if level < Level::FOURTH => keyed.edit.adapt_to_third_level(),
+            Self::EditTable { edit, .. } if level < Level::FOURTH => edit.adapt_to_third_level(),
+            _ => {}
+        }
+        match self {
             Self::Writers { op, .. } => op.adapt_to(level),
             _ if level >= Level::THIRD => {}
             Self::WriterIdForgotten { name, .. } => *self = Self::WriterForgotten { name: name.clone() },
@@ -176,7 +182,8 @@ impl Op {
             Self::Writers { op: WriterOp::TakeId { .. } | WriterOp::ForgetId { .. }, .. } => Level::THIRD,
             Self::Writers { op: WriterOp::Reserve { .. }, .. } => Level::SECOND,
             Self::CutOrigin { .. } | Self::Purge(_) => Level::THIRD,
-            Self::KeyedEdit(_) | Self::CreateTables(_) | Self::FreshWorkerMap { .. } => Level::THIRD,
+            Self::KeyedEdit(keyed) => level_of_edit(&keyed.edit).max(Level::THIRD),
+            Self::CreateTables(_) | Self::FreshWorkerMap { .. } => Level::THIRD,
             Self::Watch { .. } | Self::Echo { .. } => Level::FOURTH,
             Self::CreateTable { spec, .. } => Level::of_specs([&**spec]),
             Self::EditTable { edit, .. } => level_of_edit(edit),

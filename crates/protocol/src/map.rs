@@ -130,7 +130,7 @@ impl Change {
                 | Self::Members(..)
                 | Self::CreateTable(..)
                 | Self::SetRate { .. }
-                | Self::EditTable { edit: TableEdit::Alter(_), .. }
+                | Self::EditTable { edit: TableEdit::Alter(_) | TableEdit::AlterAtRate(_), .. }
         )
     }
 }

@@ -127,7 +127,8 @@ impl ClusterMap {
     /// Call it after an edit. To alter a lifetime confirms it, unless only its admission changes.
     pub(crate) fn confirm_altered(&mut self, before: &TableSet, table: TableId, edit: &TableEdit) {
         let is_recovered = self.level >= Level::THIRD && self.catalog.members.history.first_index > 0;
-        let is_of_lifetime = matches!(edit, TableEdit::Alter(alteration) if alteration.aspects.lifetime);
+        let is_of_lifetime =
+            matches!(edit, TableEdit::Alter(it) | TableEdit::AlterAtRate(it) if it.aspects.lifetime);
         let is_of_admission = before.get(table).zip(self.tables.get(table)).is_some_and(|(old, new)| {
             let (old, new) = (old.spec, new.spec);
             let keeps_the_rest = (old.expire_after_s, old.capacity) == (new.expire_after_s, new.capacity);

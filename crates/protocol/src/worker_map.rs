@@ -107,7 +107,8 @@ impl WorkerMapUpdate {
                 Change::Split(change) => shards.extend(change.shards()),
                 Change::CreateTable(..) => may_have_fenced = true,
                 // These show in the version of each table that they touch.
-                Change::SetRate { .. } | Change::EditTable { edit: TableEdit::Alter(_), .. } => {}
+                Change::SetRate { .. }
+                | Change::EditTable { edit: TableEdit::Alter(_) | TableEdit::AlterAtRate(_), .. } => {}
                 Change::DropTable(_)
                 | Change::Restore(_)
                 | Change::EditTable { .. }

@@ -6,7 +6,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Alteration, Rate, Table, TableId, TableSet};
+use crate::{Alteration, InvalidSpec, Rate, Table, TableId, TableSet, TableSpec};
 
 /// A table that is renamed more often would free its oldest, so clients refuse that.
 pub(crate) const MAX_FORMER_NAMES: usize = 64;
@@ -34,13 +34,43 @@ pub enum TableEdit {
         /// The version of a map from before its first request.
         since: u64,
     },
+    /// As [`Self::Alter`], but the model's learning rate stays out of the definition. Since level 4.
+    AlterAtRate(Box<Alteration>),
 }
 
 impl TableEdit {
+    /// For a model that has the table's present rate, unless the caller has named another.
+    pub fn altering(table: &Table, alteration: Alteration, names_rate: bool) -> Self {
+        if alteration.aspects.optimizer && !names_rate && table.rate.lr != table.spec.optimizer.lr() {
+            Self::AlterAtRate(alteration.into())
+        } else {
+            Self::Alter(alteration.into())
+        }
+    }
+
+    /// The definition that it makes of this one, if it is an alteration.
+    pub fn altered(&self, spec: &TableSpec) -> Option<Result<TableSpec, InvalidSpec>> {
+        match self {
+            Self::Alter(it) => Some(it.apply(spec)),
+            Self::AlterAtRate(it) => {
+                let defined = Alteration { model: it.model.with_lr(spec.optimizer.lr()), ..**it };
+                Some(it.apply(spec).and_then(|_| defined.apply(spec)))
+            }
+            _ => None,
+        }
+    }
+
+    /// Makes it what the levels before the fourth have.
+    pub fn adapt_to_third_level(&mut self) {
+        if let Self::AlterAtRate(it) = self {
+            *self = Self::Alter(it.clone());
+        }
+    }
+
     /// The name that it concerns, besides the table's.
     pub fn other_name(&self) -> Option<&str> {
         match self {
-            Self::Alter(_) | Self::Drop => None,
+            Self::Alter(_) | Self::AlterAtRate(_) | Self::Drop => None,
             Self::Rename(name) | Self::SwapWith(name) | Self::KeyedSwap { name, .. } | Self::Free(name) => {
                 Some(name)
             }
@@ -56,10 +86,10 @@ impl TableEdit {
     pub fn shows_for(&self, old: &Table, set: &TableSet) -> bool {
         let Some(table) = set.get(old.id) else { return *self == Self::Drop && set.successor(old).is_none() };
         match self {
-            Self::Alter(alteration) => {
-                alteration.apply(&table.spec) == Ok(table.spec)
+            Self::Alter(alteration) | Self::AlterAtRate(alteration) => {
+                self.altered(&table.spec) == Some(Ok(table.spec))
                     && (!alteration.aspects.optimizer
-                        || table.rate == Rate::chosen(table.spec.optimizer.lr()))
+                        || table.rate == Rate::chosen(alteration.model.optimizer.lr()))
             }
             Self::Drop => false,
             Self::Rename(name) | Self::SwapWith(name) | Self::KeyedSwap { name, .. } => table.name == *name,
@@ -98,11 +128,11 @@ impl TableSet {
         let Some(mut table) = self.get(id).filter(is_meant).cloned() else { return Ok(()) };
         let (old_name, mut edited) = (table.name.clone(), Vec::new());
         match edit {
-            TableEdit::Alter(alteration) => {
-                let altered = alteration.apply(&table.spec);
+            TableEdit::Alter(alteration) | TableEdit::AlterAtRate(alteration) => {
+                let altered = edit.altered(&table.spec).unwrap_or(Ok(table.spec));
                 table.spec = altered.map_err(|rule| format!("cannot alter table {old_name:?}: {rule}"))?;
                 if alteration.aspects.optimizer {
-                    table.rate = Rate::chosen(table.spec.optimizer.lr());
+                    table.rate = Rate::chosen(alteration.model.optimizer.lr());
                 }
             }
             TableEdit::Rename(name) if self.named(name).is_some() => {
@@ -243,6 +273,28 @@ mod tests {
             let aspects = Aspects { optimizer, lifetime: true, wire: false };
             edit(&mut set, "a", TableEdit::Alter(Alteration { aspects, model: SPEC }.into())).unwrap();
             assert_eq!(set.tables[0].rate.lr, lr);
+        }
+    }
+
+    #[test]
+    fn the_present_rate_enters_the_definition_only_if_it_is_named() {
+        for (names_rate, is_adapted, defined) in
+            [(false, false, 1.0), (true, false, 0.25), (false, true, 0.25)]
+        {
+            let mut set = two();
+            set.tables[0].rate = Rate::chosen(0.25);
+            let (old, aspects) = (set.tables[0].clone(), Aspects { optimizer: true, ..Aspects::NONE });
+            let model = TableSpec { max_gradient: Some(2.0), ..old.present_spec() };
+            let asked = TableEdit::altering(&old, Alteration { aspects, model }, names_rate);
+            let mut logged = asked.clone();
+            if is_adapted {
+                logged.adapt_to_third_level();
+            }
+            assert!(!asked.shows_for(&old, &set));
+            edit(&mut set, "a", logged).unwrap();
+            let Table { spec, rate, .. } = set.tables[0];
+            assert_eq!((spec.optimizer.lr(), rate.lr, spec.max_gradient), (defined, 0.25, Some(2.0)));
+            assert!(asked.shows_for(&old, &set));
         }
     }
 }

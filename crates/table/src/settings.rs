@@ -93,6 +93,11 @@ impl SettingSet {
         self.0 & Self::only(setting).0 != 0
     }
 
+    /// Whether the learning rate is among them.
+    pub fn has_rate(self) -> bool {
+        self.has(Setting::Lr)
+    }
+
     /// Whether it has no setting.
     pub fn is_empty(&self) -> bool {
         *self == Self::NONE

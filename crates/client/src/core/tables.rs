@@ -50,10 +50,9 @@ impl TableCall {
             Self::Create(name, spec) => validate(name, spec),
             Self::CreateMissing(tables) => tables.iter().try_for_each(|(name, spec)| validate(name, spec)),
             Self::SetRate(Table { name, spec, .. }, rate) => validate(name, &spec.with_lr(rate.lr)),
-            Self::Edit(Table { name, spec, .. }, keyed) => match &keyed.edit {
-                TableEdit::Alter(it) => it.apply(spec).map(drop).map_err(|why| invalid(name, why)),
-                _ => Ok(()),
-            },
+            Self::Edit(Table { name, spec, .. }, keyed) => {
+                keyed.edit.altered(spec).transpose().map(drop).map_err(|why| invalid(name, why))
+            }
             _ => Ok(()),
         }
     }

@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use embedps_protocol::{KeyedEdit, MAX_STALENESS};
-use embedps_table::{Alteration, NamedSettings, Table, TableEdit, TableSet};
+use embedps_table::{NamedSettings, Table, TableEdit, TableSet};
 use tokio::time::sleep;
 
 use super::Client;
@@ -63,7 +63,7 @@ impl Client {
         let choose = |tables: &TableSet| {
             Error::refuse_displaced(table, tables)?;
             let now = present(tables)?;
-            let edit = TableEdit::Alter(named.alteration(&now).into());
+            let edit = TableEdit::altering(&now, named.alteration(&now), named.settings.has_rate());
             Ok(Plan::Edit(now, edit))
         };
         let altered = self.change(Intent::Alter(table.id, named.into()), true, choose, left().span()).await?;
@@ -74,14 +74,13 @@ impl Client {
     pub async fn alter_named<E: From<Error>>(
         &self,
         name: &str,
-        alter: impl Fn(&Table) -> Result<Alteration, E>,
+        alter: impl Fn(&Table) -> Result<TableEdit, E>,
         timeout: Duration,
     ) -> Result<(), E> {
         let left = countdown(timeout);
         loop {
             let table = self.open_table(name, left()).await?;
-            let edit = TableEdit::Alter(alter(&table)?.into());
-            if let Some(altered) = self.edit_version(&table, edit, left()).await? {
+            if let Some(altered) = self.edit_version(&table, alter(&table)?, left()).await? {
                 return Ok(self.await_shards(&altered, left()).await?);
             }
         }

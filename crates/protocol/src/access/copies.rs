@@ -84,7 +84,7 @@ pub(super) fn edit_in(op: &Op) -> Option<(TableId, u64, &TableEdit)> {
 
 /// `None` unless the edit is one of a follower's. It takes effect only on this version of the table, which is the one that is judged.
 pub(super) fn admit(id: TableId, version: u64, edit: &TableEdit, tables: &TableSet) -> Option<Admission> {
-    if matches!(edit, TableEdit::Alter(_) | TableEdit::Free(_)) {
+    if matches!(edit, TableEdit::Alter(_) | TableEdit::AlterAtRate(_) | TableEdit::Free(_)) {
         return None;
     } else if version.max(id.0) > tables.version {
         return Some(Break(Err(Decline::Behind)));
@@ -99,7 +99,7 @@ pub(super) fn admit(id: TableId, version: u64, edit: &TableEdit, tables: &TableS
         TableEdit::Drop => {
             is_made_by_follower(table) || (drafted_name(&table.name).is_some() && is_frozen(table))
         }
-        TableEdit::Alter(_) | TableEdit::Free(_) => false,
+        TableEdit::Alter(_) | TableEdit::AlterAtRate(_) | TableEdit::Free(_) => false,
     };
     is_allowed.then_some(Continue(()))
 }

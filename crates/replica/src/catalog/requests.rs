@@ -164,9 +164,8 @@ impl Requests<'_> {
         }
         require(edit.other_name().map_or(Ok(()), check_name))?;
         self.check_bounds(&Change::EditTable { id, version, edit: edit.clone() })?;
-        if let TableEdit::Alter(alteration) = &edit
-            && let Some(table) = self.map.tables.get(id).filter(|table| table.version == version)
-            && let Ok(spec) = alteration.apply(&table.spec)
+        if let Some(table) = self.map.tables.get(id).filter(|table| table.version == version)
+            && let Some(Ok(spec)) = edit.altered(&table.spec)
         {
             if !spec.has_layout_of(&table.spec) {
                 if self.steward.as_ref().is_some_and(|it| it.is_pinned(self.env, self.map, id)) {

@@ -240,6 +240,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [5101: Receipts show that the log of offsets fits the rows](5101-receipts-for-offsets.md)
 - [5510: One rule for waiting](5510-one-rule-for-waiting.md)
 - [5800: A task on Ray returns only once its pushes are saved](5800-ray-tasks-wait-for-their-pushes.md)
+- [6320: What the fixes since 0.5.0 cost in Python](6320-what-the-fixes-cost-in-python.md)
 
 ## Snapshots, exports and following
 

@@ -2,6 +2,7 @@
 
 import threading
 import weakref
+from collections import Counter
 from collections.abc import Collection, Iterator, MutableMapping
 from contextlib import contextmanager
 from threading import Thread
@@ -9,7 +10,8 @@ from threading import Thread
 from embedps import _native
 
 _callers: MutableMapping[Thread, _native.Caller] = weakref.WeakKeyDictionary()
-_uses: MutableMapping[Thread, int] = weakref.WeakKeyDictionary()
+# By the threads' identifiers, which the system uses again.
+_uses = Counter[int | None]()
 _this_thread = threading.local()
 
 
@@ -20,14 +22,13 @@ def threads() -> Collection[Thread]:
 
 def current() -> list[_native.Caller]:
     """The native module asks this at each push and flush."""
-    thread = threading.current_thread()
-    _uses[thread] = uses(thread) + 1
+    _uses[threading.get_ident()] += 1
     return [_callers.setdefault(thread, _native.Caller()) for thread in threads()]
 
 
 def uses(thread: Thread) -> int:
     """How often it has asked for its failures, as each push, pull and flush does."""
-    return _uses.get(thread, 0)
+    return _uses[thread.ident]
 
 
 @contextmanager

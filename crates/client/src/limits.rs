@@ -1,5 +1,7 @@
 use std::time::Duration;
 
+use embedps_protocol::CROWD_CLIENTS;
+
 /// Every bound and period of a client. None of them bears on safety, so the simulator may shrink them all.
 #[derive(Clone, Debug)]
 pub struct Limits {
@@ -13,6 +15,8 @@ pub struct Limits {
     pub silence: Duration,
     /// All the clients of a node together probe it at most once in this time.
     pub probe_spacing: Duration,
+    /// [`CROWD_CLIENTS`], unless a test says otherwise.
+    pub crowd_clients: u32,
     /// An answer within this time earns retries back. With a laxer measure, clients fill their link's queue until it
     /// drops packets, and connections with them.
     pub prompt: Duration,
@@ -63,6 +67,7 @@ impl Default for Limits {
             resend: Duration::from_secs(1),
             silence: Duration::from_millis(30),
             probe_spacing: Duration::from_millis(2),
+            crowd_clients: CROWD_CLIENTS,
             prompt: Duration::from_millis(200),
             outage: Duration::from_secs(2),
             map_period: Duration::from_millis(250),

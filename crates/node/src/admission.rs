@@ -4,7 +4,7 @@
 //! So pulls get a small part of each pass, however many wait, and pushes, probes and entries never queue behind them.
 //! A connection's own task serves its turn, so the rows are still in that thread's cache when they are written.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use embedps_net::{SendQueue, now};
@@ -20,8 +20,8 @@ use crate::inbox::Inbox;
 use crate::outlets::Outlet;
 use crate::rows::Shards;
 
-/// Up to this many clients, each socket may have its share of the bound on answers, and no pull waits in line.
-const FEW_CLIENTS: usize = 64;
+/// A socket may hold unsent one part in so many of the bound on answers.
+const UNSENT_PARTS: usize = 64;
 /// The least that a socket may hold unsent. With less, a large answer would take many more system calls.
 const MIN_UNSENT_BYTES: usize = 128 << 10;
 const MAX_UNSENT_BYTES: usize = 2 << 20;
@@ -61,7 +61,7 @@ impl PullAdmission {
         outlet: Outlet,
         socket: Option<SendQueue>,
     ) -> UnboundedReceiver<Vec<Request>> {
-        let unsent_bytes = (self.limits.bound_bytes / FEW_CLIENTS).clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);
+        let unsent_bytes = (self.limits.bound_bytes / UNSENT_PARTS).clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);
         socket.into_iter().for_each(|socket| socket.limit_unsent(unsent_bytes));
         let (turns, receiver) = unbounded_channel();
         self.state().seats.insert(id, PullConnection { outlet, socket, turns });
@@ -74,11 +74,6 @@ impl PullAdmission {
         state.line.forget(id);
     }
 
-    /// Whether the node of this outlet has so many clients that their pulls may have to wait.
-    pub(crate) fn has_line(outlet: &Outlet) -> bool {
-        outlet.all_clients() as usize > FEW_CLIENTS
-    }
-
     /// Takes the pulls that must wait out of `requests`, and the cancellations.
     pub(crate) fn sift(
         &self,
@@ -88,9 +83,9 @@ impl PullAdmission {
         requests: &mut Vec<Request>,
     ) {
         for cancel in requests.extract_if(.., |it| matches!(it.op, Op::CancelPull)) {
-            self.state().line.take_out(id, |pull| pull.id == cancel.id);
+            self.state().line.cancel(id, cancel.id);
         }
-        if !Self::has_line(outlet) || !requests.iter().any(|it| matches!(it.op, Op::Pull { .. })) {
+        if !requests.iter().any(|it| matches!(it.op, Op::Pull { .. })) {
             return;
         }
         let Some(map) = inbox.map() else { return };
@@ -110,12 +105,15 @@ impl PullAdmission {
             takes_notices: outlet.takes_notices(),
         };
         let mut state = self.state();
+        let was_idle = state.line.look_period().is_none();
+        state.line.note_crowd(outlet.is_in_crowd());
         match state.line.enter(now, puller, pulls) {
             QueueOutcome::Admitted(pulls) => requests.extend(outlet.promise(now, pulls)),
-            QueueOutcome::Queued => {}
-            QueueOutcome::Full(pulls) => pulls.iter().for_each(|it| outlet.say(it.0.id, Err(Decline::Busy))),
+            QueueOutcome::Queued(declined) => {
+                declined.into_iter().for_each(|it| outlet.say(it, Err(Decline::Busy)))
+            }
         }
-        if state.line.needs_look() {
+        if was_idle || state.line.needs_look() {
             self.wanted.notify_one();
         }
     }
@@ -131,8 +129,7 @@ impl PullAdmission {
             tokio::task::yield_now().await;
             let (has_given_turns, period) = {
                 let mut state = self.state();
-                let has_given_turns = state.give_turns(self.limits.window_bytes / PASSES_PER_WINDOW, &shards);
-                (has_given_turns, state.line.needs_look().then(|| state.line.look_period()))
+                (state.give_turns(&shards), state.line.look_period())
             };
             match period {
                 _ if has_given_turns => {}
@@ -148,8 +145,8 @@ impl PullAdmission {
 }
 
 impl State {
-    /// Hands waiting pulls to their connections, up to `most_bytes` of answers. Returns whether it handed out any.
-    fn give_turns(&mut self, most_bytes: usize, shards: &Shards) -> bool {
+    /// Hands waiting pulls to their connections, as many as one pass may. Returns whether it handed out any.
+    fn give_turns(&mut self, shards: &Shards) -> bool {
         let (now, Self { line, seats, notices }) = (now(), self);
         let hoarder = line.look(now, |id| seats.get(&id)?.undelivered(now));
         if let Some(PullConnection { outlet, socket, .. }) = hoarder.and_then(|id| seats.remove(&id)) {
@@ -160,7 +157,7 @@ impl State {
             socket.into_iter().for_each(SendQueue::discard_at_close);
         }
         let mut given_bytes = 0;
-        while given_bytes < most_bytes
+        while given_bytes < line.window_bytes() / PASSES_PER_WINDOW
             && let Some((id, pulls)) = line.next_turn(now)
         {
             given_bytes += TURN_COST_BYTES + pulls.iter().map(|it| it.1).sum::<usize>();
@@ -168,15 +165,14 @@ impl State {
                 seat.give(now, pulls);
             }
         }
-        while let Some(Notice { connection, mut pulls, wait }) = line.next_notice(now) {
-            let Some(seat) = seats.get(&connection) else { continue };
-            // Pulls for a shard that has stopped serving leave the line, so that they are declined at once.
-            let hopeless = line.take_out(connection, |pull| shards.has_lapsed(now, pull));
-            let ids = BTreeSet::from_iter(hopeless.iter().map(|it| it.0.id));
-            pulls.retain(|id| !ids.contains(id));
+        while let Some((id, notice)) = line.next_notice(now, |shard| shards.has_lapsed(now, shard)) {
+            let (Some(seat), Notice { waiting, wait, called, hopeless }) = (seats.get(&id), notice) else {
+                continue;
+            };
+            *notices += u64::from(!waiting.is_empty());
             seat.give(now, hopeless);
-            pulls.into_iter().for_each(|pull| seat.outlet.say(pull, Ok(Answer::Queued { wait })));
-            *notices += 1;
+            waiting.into_iter().for_each(|pull| seat.outlet.say(pull, Ok(Answer::Queued { wait })));
+            called.into_iter().for_each(|pull| seat.outlet.say(pull, Err(Decline::Busy)));
         }
         given_bytes > 0
     }

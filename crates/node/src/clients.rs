@@ -2,7 +2,7 @@
 //! further. The way back is in [`crate::outlets`].
 //!
 //! A step sends a node many small requests at once. All that one read has brought share one [`Permit`] and one message to the
-//! driver. Ordinary pulls do not go there at all, but straight to the [rows](crate::rows), or in a crowd by way of a [line](crate::admission).
+//! driver. Ordinary pulls do not go there at all, but by way of a [line](crate::admission) to the [rows](crate::rows).
 
 use std::net::SocketAddr;
 use std::ops::ControlFlow::Break;
@@ -14,12 +14,11 @@ use embedps_protocol::{Access, Decline, Op, Request, Response, Role, ShardId, co
 use embedps_replica::ConnectionId;
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use crate::admission::PullAdmission;
 use crate::allowance::{Allowance, least_time};
 use crate::audit;
 use crate::huge_pulls::large_time;
 use crate::inbox::Inbox;
-use crate::intake::{LARGE_BYTES, Permit, price, price_beside_line};
+use crate::intake::{LARGE_BYTES, Permit, price, price_in_crowd};
 use crate::outlets::Outlet;
 use crate::quota::{ClientSlot, RawRequest, Read};
 use crate::rows::Shards;
@@ -166,8 +165,8 @@ impl ClientConnection<'_> {
     }
 
     fn price(&self, length: usize, start: &[u8]) -> usize {
-        let has_line = self.slot.role > Role::Read && PullAdmission::has_line(&self.outlet);
-        if has_line { price_beside_line(length, start) } else { price(length, start) }
+        let is_in_crowd = self.slot.role > Role::Read && self.outlet.is_in_crowd();
+        if is_in_crowd { price_in_crowd(length, start) } else { price(length, start) }
     }
 
     /// Reads one request of a read token. If that kind of request is [rate-limited](crate::allowance), returns the time to charge

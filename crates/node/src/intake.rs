@@ -69,10 +69,10 @@ pub(crate) fn price(length: usize, start: &[u8]) -> usize {
     LARGE_BYTES.min(OVERHEAD_BYTES + length) + swelling_bytes
 }
 
-/// As [`price`], but cheaper for pulls, for use while they wait in a [line](crate::admission). The line must take pulls in far
+/// As [`price`], but cheaper for pulls, since those of a crowd wait in a [line](crate::admission). The line must take pulls in far
 /// faster than it serves them. Otherwise they would wait in their sockets, without a notice, and ahead of everybody's pushes and
 /// probes.
-pub(crate) fn price_beside_line(length: usize, start: &[u8]) -> usize {
+pub(crate) fn price_in_crowd(length: usize, start: &[u8]) -> usize {
     let price = price(length, start);
     let is_plain_pull =
         price < LARGE_BYTES && codec::head_bytes(start) <= USUAL_HEAD_BYTES && Request::is_pull(start);

@@ -6,7 +6,10 @@
 //!
 //! The shares are only ceilings. When several are reached at once, the ledger in `replica/ledger.rs` says who gives way.
 
+use std::sync::LazyLock;
+
 use embedps_net::descriptor_limit;
+use embedps_protocol::CROWD_CLIENTS;
 use embedps_replica::{Limits, LineLimits};
 
 use crate::machine::Disk;
@@ -53,8 +56,8 @@ impl MemoryBudget {
         self.share(64, 128 << 20) * 7
     }
 
-    /// For the pulls that wait, and the answers that are on their way. Those need no more than the half of
-    /// [`Self::response_bytes`] that pulls may take.
+    /// For the pulls that wait, and the answers that are on their way. One kind of those may take half of
+    /// [`Self::response_bytes`].
     pub(crate) fn line(&self, threads: usize) -> LineLimits {
         let bound_bytes = self.response_bytes() / 2;
         let window_bytes = (threads * WINDOW_BYTES_PER_THREAD).min(bound_bytes / 2);
@@ -123,6 +126,15 @@ impl MemoryBudget {
 pub(crate) fn default_memory_bytes(memory_bytes: u64, is_capped: bool) -> u64 {
     let (divisor, least_bytes) = if is_capped { (20, 256 << 20) } else { (10, 2 << 30) };
     memory_bytes - (memory_bytes / divisor).max(least_bytes).min(memory_bytes / 5)
+}
+
+/// What so many clients count for. In a build with debug assertions, `EMBEDPS_CROWD_CLIENTS` says how many already count for a
+/// crowd. So a test with a few clients can run the rules for thousands, both in the node and in the clients that hear its count.
+pub(crate) fn counted_clients(clients: u32) -> u32 {
+    static CROWD: LazyLock<Option<u32>> =
+        LazyLock::new(|| std::env::var("EMBEDPS_CROWD_CLIENTS").ok()?.parse().ok());
+    let is_crowd = cfg!(debug_assertions) && CROWD.is_some_and(|least| clients >= least);
+    if is_crowd { clients.max(CROWD_CLIENTS) } else { clients }
 }
 
 /// The log is freed file by file, and keeps a few spare ones. So a small log needs small files.

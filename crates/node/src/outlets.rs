@@ -3,6 +3,8 @@
 //! First its requests are no longer read. But a few bytes can ask for many rows or a whole map, so the answers that
 //! wait for all clients together have a bound too. At that bound, whoever is behind is told `Busy`. That and other
 //! short answers need no room, and a connection for which a few hundred of them wait is not read either.
+//!
+//! The answer to a pull that the [line](crate::admission) has let in is sent in any case, since the line has counted it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -14,11 +16,14 @@ use std::time::Duration;
 use embedps_net::Outbox;
 use embedps_protocol::codec::{Encoded, MAX_MESSAGE_BYTES, encode};
 use embedps_protocol::spare::give_back;
-use embedps_protocol::{Access, Answer, Decline, Level, Refusal, Request, Response, Role, Team, Time};
+use embedps_protocol::{
+    Access, Answer, CROWD_CLIENTS, Decline, Level, Refusal, Request, Response, Role, Team, Time,
+};
 use embedps_replica::{ConnectionId, MeasuredPull};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::allowance::Allowance;
+use crate::limits::counted_clients;
 use crate::pool::Pool;
 
 /// While more than this waits for a client, none of its requests is read.
@@ -85,7 +90,7 @@ struct Promise {
 struct AnswerPermit {
     chunks: usize,
     paid_chunks: Arc<AtomicUsize>,
-    _bytes: OwnedSemaphorePermit,
+    _bytes: Option<OwnedSemaphorePermit>,
 }
 
 /// The room for rows that have yet to be gathered.
@@ -99,7 +104,7 @@ impl Drop for AnswerPermit {
 
 impl Answers {
     fn clients_from(&self, least: Role) -> u32 {
-        self.of_role[least as usize..].iter().map(|it| it.load(Relaxed)).sum()
+        counted_clients(self.of_role[least as usize..].iter().map(|it| it.load(Relaxed)).sum())
     }
 
     pub(crate) fn new(bound_bytes: usize) -> Arc<Self> {
@@ -136,9 +141,9 @@ impl Outlet {
         }))
     }
 
-    /// How many clients the node has, whatever their roles.
-    pub(crate) fn all_clients(&self) -> u32 {
-        self.answers.clients_from(Role::Read)
+    /// Whether the node has a crowd, counting clients of all roles.
+    pub(crate) fn is_in_crowd(&self) -> bool {
+        self.answers.clients_from(Role::Read) >= CROWD_CLIENTS
     }
 
     pub(crate) fn takes_notices(&self) -> bool {
@@ -194,7 +199,7 @@ impl Outlet {
     pub(crate) fn pay_for_rows(&self, bytes: usize) -> Option<ReservedAnswer> {
         let bytes = bytes + SHORT_BYTES + OVERHEAD_BYTES;
         let room = self.has_spare(bytes).then(|| self.answers.room.try_take(bytes))??;
-        Some(ReservedAnswer(self.clone(), self.pay(CHUNKS_OF_ROWS, room)))
+        Some(ReservedAnswer(self.clone(), self.pay(CHUNKS_OF_ROWS, Some(room))))
     }
 
     fn respond(&self, response: Response) {
@@ -208,10 +213,11 @@ impl Outlet {
             instead(Ok(Answer::Refused(Refusal::Invalid(why))));
         } else if bytes <= SHORT_BYTES {
             self.send(encoded, None);
-        } else if let Some(room) = self.room_for(bytes + OVERHEAD_BYTES) {
-            self.send(encoded, Some(self.pay(chunks, room)));
         } else {
-            instead(Err(Decline::Busy));
+            match self.room_for(bytes + OVERHEAD_BYTES) {
+                None if !self.promised().iter().any(|it| it.id == id) => instead(Err(Decline::Busy)),
+                room => self.send(encoded, Some(self.pay(chunks, room))),
+            }
         }
         self.keep_promise(id);
     }
@@ -225,7 +231,7 @@ impl Outlet {
         let _ = self.outbox.queue_encoded(encoded, room);
     }
 
-    fn pay(&self, chunks: usize, bytes: OwnedSemaphorePermit) -> AnswerPermit {
+    fn pay(&self, chunks: usize, bytes: Option<OwnedSemaphorePermit>) -> AnswerPermit {
         self.paid_chunks.fetch_add(chunks, Relaxed);
         AnswerPermit { chunks, paid_chunks: self.paid_chunks.clone(), _bytes: bytes }
     }
@@ -279,7 +285,7 @@ impl Clients {
 
     /// How many connections may push.
     pub(crate) fn trainers(&self) -> u32 {
-        (self.outlets.len() - self.reader_times.len()) as u32
+        counted_clients((self.outlets.len() - self.reader_times.len()) as u32)
     }
 
     pub(crate) fn caller(&self, id: ConnectionId) -> Option<(SocketAddr, Role)> {

@@ -77,6 +77,8 @@ pub struct Limits {
     pub slow_span: Duration,
     /// For how long a node that was voted out for its delay is expected to be as slow again.
     pub slow_memory: Duration,
+    /// [`embedps_protocol::CROWD_CLIENTS`], unless a test says otherwise.
+    pub crowd_clients: u32,
     /// What an election costs a slow node for each of its clients, who all turn to the new leader.
     pub time_per_client: Duration,
     /// A busy node syncs its log and sends its frames this often, or half as often among a crowd of clients.
@@ -229,6 +231,7 @@ impl Default for Limits {
             slow_margin: Duration::from_millis(75),
             slow_span: Duration::from_millis(250),
             slow_memory: Duration::from_secs(30),
+            crowd_clients: embedps_protocol::CROWD_CLIENTS,
             time_per_client: Duration::from_millis(2),
             turn: Duration::from_millis(15),
             turn_bytes: 1 << 20,

@@ -25,6 +25,7 @@
 mod agreement;
 mod command;
 mod cpu;
+mod crowd;
 mod cuts;
 mod describe;
 mod dice;
@@ -61,6 +62,7 @@ mod worker;
 mod world;
 mod writers;
 
+pub use crowd::force_crowds;
 pub use dice::ms;
 pub use disk::{DiskHealth, Image};
 pub use faults::LeftBehind;

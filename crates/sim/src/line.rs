@@ -41,7 +41,9 @@ pub(crate) struct Line {
 impl Line {
     pub(crate) fn new(link: WorkersLink) -> Self {
         let (promised, unsent, admitted, responses) = Default::default();
-        Self { link, line: link.line.map(PullLine::new), promised, unsent, admitted, responses }
+        let mut line = link.line.map(PullLine::new);
+        line.iter_mut().for_each(|line| line.note_crowd(true));
+        Self { link, line, promised, unsent, admitted, responses }
     }
 
     /// Returns the request, unless it is the line's business.
@@ -55,20 +57,21 @@ impl Line {
     ) -> Option<Request> {
         let Some(line) = &mut self.line else { return Some(request) };
         if request.op == Op::CancelPull {
-            line.take_out(from, |pull| pull.id == request.id);
+            line.cancel(from, request.id);
             return None;
         }
-        let Some(bytes) =
-            permits.prospects(&request).and_then(|(it, permit)| it.weigh(now, permit, tables, &request))
+        let Some(bytes) = request
+            .op
+            .shard()
+            .map(|it| permits.prospects(it))
+            .and_then(|(it, permit)| it.weigh(now, permit, tables, &request))
         else {
             return Some(request);
         };
         let puller = Puller { connection: from, is_reader: false, takes_notices: self.link.takes_notices };
-        let id = request.id;
         match line.enter(now, puller, vec![(request, bytes)]) {
             QueueOutcome::Admitted(pulls) => self.admit(from, pulls),
-            QueueOutcome::Queued => {}
-            QueueOutcome::Full(_) => self.responses.push((from, Response::bare(id, Err(Decline::Busy)))),
+            QueueOutcome::Queued(declined) => self.say(from, declined, Err(Decline::Busy)),
         }
         None
     }
@@ -89,17 +92,18 @@ impl Line {
         while let Some((to, pulls)) = line.next_turn(now) {
             self.admit(to, pulls);
         }
-        while let Some(Notice { connection: to, mut pulls, wait }) = line.next_notice(now) {
-            let hopeless = line.take_out(to, |pull| {
-                permits.prospects(pull).is_none_or(|(it, permit)| it.are_gone(now, permit))
-            });
-            pulls.retain(|id| hopeless.iter().all(|it| it.0.id != *id));
+        let mut has_lapsed = |shard| {
+            let (prospects, permit) = permits.prospects(shard);
+            prospects.are_gone(now, permit)
+        };
+        while let Some((to, Notice { waiting, wait, called, hopeless })) =
+            line.next_notice(now, &mut has_lapsed)
+        {
             self.admit(to, hopeless);
-            self.responses
-                .extend(pulls.into_iter().map(|id| (to, Response::bare(id, Ok(Answer::Queued { wait })))));
+            self.say(to, waiting, Ok(Answer::Queued { wait }));
+            self.say(to, called, Err(Decline::Busy));
         }
-        let line = self.line.insert(line);
-        line.needs_look().then(|| line.look_period())
+        self.line.insert(line).look_period()
     }
 
     pub(crate) fn take_outputs(&mut self) -> (Addressed<Request>, Addressed<Response>) {
@@ -124,6 +128,10 @@ impl Line {
 
     pub(crate) fn set_speed(&mut self, bytes_per_s: f64) {
         self.link.bytes_per_s = bytes_per_s;
+    }
+
+    fn say(&mut self, to: ConnectionId, ids: Vec<u64>, result: Result<Answer, Decline>) {
+        self.responses.extend(ids.into_iter().map(|id| (to, Response::bare(id, result.clone()))));
     }
 
     fn admit(&mut self, from: ConnectionId, pulls: Vec<MeasuredPull>) {

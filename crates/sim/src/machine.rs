@@ -277,6 +277,7 @@ impl World {
     /// Gives the node as many of its inputs as its core allows, and does what it then asks for.
     pub(crate) fn run_node(&mut self, node: usize) {
         let Some(pid) = self.pid(node) else { return };
+        let clients = self.counted_clients();
         let Machine { process, cpu, .. } = &mut self.machines[node];
         let (process, busy_until) = (process.as_mut().expect("it is alive"), cpu.busy_until());
         if process.paused {
@@ -288,7 +289,7 @@ impl World {
         trace::enter(self.now, Host::Node(node));
         let now = process.clock.read(self.now);
         process.node.note_cpu_times(cpu.times());
-        process.node.note_clients(self.plan.workload.workers as u32);
+        process.node.note_clients(clients);
         let (mut own_outputs, row_bytes) = (Vec::new(), process.node.row_limit_bytes());
         for input in cpu.take_batch(self.now, self.weather.packet_cost, &mut process.inbox) {
             describe::input(&input);
@@ -426,7 +427,7 @@ impl World {
     }
 
     fn respond(&mut self, node: usize, to: Host, response: Response) {
-        let response = Response { clients: self.plan.workload.workers as u32, ..response };
+        let response = Response { clients: self.counted_clients(), ..response };
         match response.result {
             Ok(Answer::Queued { .. }) => self.count("a pull is told to wait"),
             _ => self.referee.saw_response(self.now, node, to, &response),

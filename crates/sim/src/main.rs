@@ -71,6 +71,9 @@ struct Args {
     /// Take cuts, and hold their pages to what the rows were
     #[arg(long, group = "mode")]
     cuts: bool,
+    /// In any mode, count one client as a crowd, and give the nodes short lines of pulls
+    #[arg(long)]
+    crowd: bool,
     /// Replay one seed
     #[arg(long, conflicts_with = "seeds")]
     seed: Option<u64>,
@@ -122,6 +125,9 @@ struct Summary {
 
 fn main() -> ExitCode {
     let args = Args::parse();
+    if args.crowd {
+        embedps_sim::force_crowds();
+    }
     let passed = match (args.seed, args.seeds) {
         (Some(seed), _) => replay(seed, &args),
         (None, seeds) => sweep(seeds.unwrap_or_default(), &args),
@@ -191,8 +197,8 @@ fn sweep(seeds: u64, args: &Args) -> bool {
             soonest.at
         );
         println!("  {:.400}", soonest.message.lines().next().unwrap_or_default());
-        let kind = args.mode().0;
-        println!("  cargo run --release -p embedps-sim --{kind} --seed {seed} --trace");
+        let (kind, crowd) = (args.mode().0, if args.crowd { " --crowd" } else { "" });
+        println!("  cargo run --release -p embedps-sim --{kind}{crowd} --seed {seed} --trace");
     }
     let is_missed = |path: &&str| summary.coverage.get(path).is_none_or(|count| *count == 0);
     let required: Vec<_> = match args.mode().0 {

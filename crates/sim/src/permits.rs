@@ -24,9 +24,8 @@ impl Permits {
         self.shards.entry(shard).or_default().0 = permit;
     }
 
-    pub(crate) fn prospects(&mut self, request: &Request) -> Option<(&mut Prospects, Option<&ReadPermit>)> {
-        let shard = request.op.shard()?;
-        Some((self.prospects.entry(shard).or_default(), self.shards.get(&shard).and_then(|it| it.0.as_ref())))
+    pub(crate) fn prospects(&mut self, shard: ShardId) -> (&mut Prospects, Option<&ReadPermit>) {
+        (self.prospects.entry(shard).or_default(), self.shards.get(&shard).and_then(|it| it.0.as_ref()))
     }
 
     /// The job for the rows, if a permit covers the request.

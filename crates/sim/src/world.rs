@@ -113,6 +113,7 @@ impl World {
 
     /// Machines on which nothing runs yet.
     pub fn unstarted(plan: Plan) -> Self {
+        let plan = plan.with_forced_line();
         let mut world = Self {
             weather: plan.weather,
             now: Duration::ZERO,

@@ -40,7 +40,7 @@ impl Crowd {
 
     /// Whether there are so many clients that each must ration its probes and hedges.
     pub(super) fn is_large(&self, limits: &Limits) -> bool {
-        self.period(limits) > limits.max_backoff
+        self.clients >= limits.crowd_clients
     }
 
     /// How long an overloaded node may take to serve each of its clients once. A request is not overdue before that.
@@ -56,7 +56,7 @@ impl Crowd {
 
     /// How long a request without rows is left alone.
     pub(super) fn call_late(&self, limits: &Limits) -> Duration {
-        if self.is_large(limits) { self.turn(limits) / 2 } else { limits.push_late }
+        if self.is_large(limits) { limits.push_late.max(self.turn(limits) / 2) } else { limits.push_late }
     }
 
     /// Each client's fraction of an allowance that a few clients could all use in full.

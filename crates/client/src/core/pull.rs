@@ -237,7 +237,7 @@ impl Pulls {
     ) {
         let Some(part) = self.parts.get_mut(&serial) else { return };
         let Some(at) = part.copies.iter().position(|copy| copy.attempt == attempt) else { return };
-        part.copies[at].queued_until = None;
+        let was_queued = part.copies[at].queued_until.take().is_some();
         let (call, shard, piece) = (part.call, part.shard, part.piece);
         let due_bytes = if part.landing == Some(attempt) { 0 } else { part.answer_bytes };
         part.is_answered = true;
@@ -306,6 +306,15 @@ impl Pulls {
             Err(Decline::Outdated(claim, fate)) => {
                 part.claims = claims::without(&part.claims, &claim, fate);
                 part.forget_copy(cx, at);
+                cx.wake(Task::Pull(serial));
+            }
+            // A full line keeps a pull's place without its keys, and calls for them like this.
+            Err(Decline::Busy) if was_queued && part.is_routed(cx) => {
+                let called = part.forget_copy(cx, at);
+                while !part.copies.is_empty() {
+                    part.forget_copy(cx, 0);
+                }
+                part.send(cx, serial, called.node, called.is_trial);
                 cx.wake(Task::Pull(serial));
             }
             Err(Decline::Busy) if at > 0 && cx.crowd.is_large(&cx.limits) => {

@@ -238,9 +238,9 @@ impl Shards {
         prospects.weigh(now, permit.as_ref(), tables, request)
     }
 
-    /// Whether the shard of this pull has stopped serving here.
-    pub(crate) fn has_lapsed(&self, now: Time, request: &Request) -> bool {
-        let Some(shard) = request.op.shard().and_then(|id| self.get(id)) else { return true };
+    /// Whether the shard has stopped serving here.
+    pub(crate) fn has_lapsed(&self, now: Time, id: ShardId) -> bool {
+        let Some(shard) = self.get(id) else { return true };
         let Pulls { prospects, permit, .. } = &mut shard.state().pulls;
         prospects.are_gone(now, permit.as_ref())
     }

@@ -52,9 +52,9 @@ pub(crate) struct Env {
 }
 
 impl Env {
-    /// What an election would cost the node, if it has so many clients that this matters.
+    /// What an election would cost the node, if it has a crowd.
     pub(crate) fn crowd_time(&self) -> Option<std::time::Duration> {
-        Some(self.limits.time_per_client * self.clients).filter(|time| *time >= self.limits.slow_span)
+        (self.clients >= self.limits.crowd_clients).then(|| self.limits.time_per_client * self.clients)
     }
 
     /// How often the node syncs its log and sends its frames while it is busy.

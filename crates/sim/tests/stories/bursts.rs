@@ -15,6 +15,7 @@ fn behind_link(line: Option<LineLimits>, takes_notices: bool) -> impl Fn(&mut Pl
     move |plan| {
         (plan.settings.shards, plan.workload.workers, plan.workload.step) = (3, WORKERS, ms(200));
         plan.client_limits.probe_spacing *= 375;
+        plan.client_limits.crowd_clients = 1;
         plan.workers_link = Some(WorkersLink { bytes_per_s: WIDE, line, takes_notices });
     }
 }
@@ -140,6 +141,7 @@ fn a_pull_is_not_sent_round_the_members_lines() {
     let stage = |plan: &mut Plan| {
         behind_link(Some(LINE), true)(plan);
         plan.limits.time_per_client *= 375;
+        plan.limits.crowd_clients = 1;
     };
     tell(stage, |world| {
         [0, 1].into_iter().for_each(|node| world.fill_cores(node, 100));

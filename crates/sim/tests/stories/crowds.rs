@@ -16,6 +16,7 @@ pub(crate) fn crowd(plan: &mut Plan) {
     (plan.client_limits.max_unacknowledged, plan.timeouts) = (16, true);
     plan.client_limits.probe_spacing *= WEIGHT;
     plan.limits.time_per_client *= WEIGHT;
+    (plan.limits.crowd_clients, plan.client_limits.crowd_clients) = (1, 1);
 }
 
 /// How often the path is taken `during` that.

@@ -16,6 +16,7 @@ fn half_busy(plan: &mut Plan) {
     (plan.client_limits.max_unacknowledged, plan.timeouts) = (16, true);
     // These CPUs are far slower than real ones, so the share of probes is cut too.
     (plan.weather.packet_cost, plan.client_limits.probe_spacing) = (ms(2), ms(50));
+    plan.client_limits.crowd_clients = 1;
 }
 
 /// How many parts of each worker's pushes are saved `during` that, in rising order, and how long the slowest took.
@@ -73,7 +74,8 @@ fn a_cluster_recovers_from_a_tenfold_surge() {
 fn a_cluster_recovers_from_a_surge_though_probes_alone_could_fill_its_cpus() {
     let stage = |plan: &mut Plan| {
         half_busy(plan);
-        plan.client_limits.probe_spacing = embedps_client::Limits::default().probe_spacing;
+        let embedps_client::Limits { probe_spacing, crowd_clients, .. } = Default::default();
+        (plan.client_limits.probe_spacing, plan.client_limits.crowd_clients) = (probe_spacing, crowd_clients);
     };
     tell(stage, assert_recovers_from_a_surge);
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embedps_protocol::peer::Announcement;
-use embedps_protocol::{Address, ClusterMap, Placement, ShardId};
+use embedps_protocol::{Address, CROWD_CLIENTS, ClusterMap, Placement, ShardId};
 
 /// What a pushed row costs each replica, what it costs the leader on top of that, and what a pulled row costs.
 const HELD_WORK: f64 = 5.0 / 6.0;
@@ -29,9 +29,8 @@ const BUSY_WAITS: [Duration; 2] = [Duration::from_millis(30), Duration::from_mil
 const TREND_SPAN: Duration = Duration::from_secs(12);
 const CATCHING_UP_SHARE: f64 = 0.2;
 /// After a node has returned and has all its rows, its set needs about this long to work its backlog off.
+/// The same goes for a node that has gained a crowd over a [`MEAN_SPAN`]. Its time went into their connections and lookups.
 const SETTLING: Duration = Duration::from_secs(60);
-/// The same goes for a node that has gained more clients than this over a [`MEAN_SPAN`]. Its time went into their connections and lookups.
-const INRUSH_CLIENTS: f64 = 256.0;
 
 /// Of one node. The figures are moving means.
 #[derive(Clone, Copy, Default)]
@@ -333,7 +332,7 @@ fn read<'a>(
         record.most_while_behind = Some(record.most_while_behind.unwrap_or(0.0).max(record.rows_per_s));
     }
     let has_restarted = earlier_process.is_some_and(|it| it != said.process);
-    let has_inrush = f64::from(said.clients) - record.clients > INRUSH_CLIENTS;
+    let has_inrush = f64::from(said.clients) - record.clients >= f64::from(CROWD_CLIENTS);
     record.settling =
         if has_restarted || has_inrush { SETTLING } else { record.settling.saturating_sub(span) };
     let partners = held().flat_map(|it| &it.holders).copied().filter(|it| *it != number).collect();

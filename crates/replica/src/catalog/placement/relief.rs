@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embedps_protocol::peer::{Announcement, Relief};
-use embedps_protocol::{Address, ClusterMap, ShardId};
+use embedps_protocol::{Address, CROWD_CLIENTS, ClusterMap, ShardId};
 
 use super::readings::{BACKLOG_RATIO, History, Reading, Readings, Record, median};
 
@@ -34,9 +34,6 @@ const FAR_HEIR_SHARE: f64 = 0.7;
 /// Some work does not shrink with the rest, so a node without leads seems dearer than it is. It gets them back unless it seems this
 /// many times as dear as a partner.
 const RETURN_RATIO: f64 = 1.25;
-/// Among so many clients, a busy node sheds its pulls by itself, and an election is dear. Only a backlog then calls for one.
-/// A virtual machine can seem 80% busy with any load.
-const CROWD_CLIENTS: u32 = 125;
 /// A node whose load has fallen to this part of that at which it gave up a lead gets it back, while an election costs little.
 const IDLE_SHARE: f64 = 0.1;
 /// Equal nodes carry more than this part of each other's load.
@@ -180,6 +177,8 @@ impl Balancer {
         let partners = || it.partners.iter().map(|other| &readings.nodes[*other]);
         let is_settled = readings.is_settled(node);
         let is_strained = is_settled && it.busy_with(0.0) >= bar && !partners().any(|other| it.misses(other));
+        // In a crowd, a busy node sheds its pulls by itself, and an election is dear. Only a backlog then calls for one. A virtual
+        // machine can seem 80% busy with any load.
         let is_worth_it =
             |to: &Handover| !to.needs_election || it.said.clients < CROWD_CLIENTS || it.holds_workers_up();
         let best =

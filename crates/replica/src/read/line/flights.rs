@@ -1,23 +1,30 @@
 //! Counts the answers that are on their way to clients, until those have confirmed them.
 //!
-//! Answers that move share a *window*, which is enough to keep a link busy. One that has stalled, or has lingered for a second,
-//! leaves the window to others, and counts only towards the bound on them all. At that bound, the client that has kept its
-//! answer stalled for longest loses its connection. So no client can hold room against the others.
+//! Two things are scarce. One is memory: a [room](super::rooms) may hold as much as all rooms together leave free, and a little in
+//! any case. The other is the link: answers that move share a *window*, of which each room has a little in any case too. An answer
+//! that has stalled, or has lingered for a second, leaves the window to others.
+//!
+//! An answer that is on its way cannot be taken back. So a connection shares a room with the quick ones only once it has taken an
+//! answer of about that size promptly. If stalled answers fill a room, the client that has not read for longest is disconnected.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embedps_protocol::Time;
 
 use super::LineLimits;
+use super::rooms::{ByRoom, Pace, Room};
 use crate::ConnectionId;
 
 const LINGER: Duration = Duration::from_secs(1);
-/// How often the answers outside the window are looked at.
+/// How often the answers outside the window are looked at, and all answers while nobody waits.
 pub(super) const SLOW_LOOK_PERIOD: Duration = Duration::from_millis(20);
-/// A larger answer is written bit by bit, so one connection counts for at most this part of the window, and of the bound.
+/// A larger answer is written bit by bit, so one turn counts for at most this part of the window.
 const WINDOW_PARTS: usize = 4;
-const BOUND_PARTS: usize = 8;
+/// Each room has one part in so many of the window and of the bound, whatever the others hold.
+const OWN_PARTS: usize = 16;
+/// A connection is quick for answers up to so many times the largest that it has taken promptly.
+const TRUSTED_GROWTH: usize = 2;
 
 /// What a connection has yet to deliver.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,112 +35,220 @@ pub struct Undelivered {
     pub is_stalled: bool,
 }
 
-#[derive(Default)]
 pub(super) struct Flights {
+    limits: LineLimits,
+    pub(super) is_crowd: bool,
     flights: BTreeMap<ConnectionId, Flight>,
-    /// Those whose last answer lingered. They share half of the window, so a slow link holds up only those behind it.
-    slow: BTreeSet<ConnectionId>,
+    records: BTreeMap<ConnectionId, Record>,
+    /// Each look counts them anew, and in between they only grow.
     sums: Sums,
     next_slow_look: Time,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Flight {
-    left: Undelivered,
+    /// In the order in which they are delivered.
+    turns: VecDeque<Turn>,
+    bytes: usize,
+    stalled_since: Option<Time>,
+}
+
+struct Turn {
+    room: Room,
     since: Time,
-    is_in_window: bool,
-    is_slow: bool,
+    bytes: usize,
+    left_bytes: usize,
+    lingers: bool,
+}
+
+/// What is known of a connection's link.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Record {
+    /// The largest turn that was delivered promptly, since the last that lingered.
+    prompt_bytes: usize,
+    has_lingered: bool,
 }
 
 #[derive(Default)]
 struct Sums {
-    window_bytes: usize,
-    slow_bytes: usize,
+    rooms: ByRoom<Held>,
     all_bytes: usize,
+    /// The window's bytes, of trainers and of readers.
+    moving_bytes: [usize; 2],
+    /// What moves over links that are known to be slow, lingering or not.
+    slow_bytes: usize,
+}
+
+#[derive(Default)]
+struct Held {
+    bytes: usize,
+    moving_bytes: usize,
+    stalled_bytes: usize,
+    has_lingering: bool,
 }
 
 impl Sums {
-    fn count(&mut self, limits: &LineLimits, flight: &Flight, apply: fn(usize, usize) -> usize) {
-        let bytes = flight.left.bytes.min(limits.window_bytes / WINDOW_PARTS);
-        let is_slow = flight.is_slow && !flight.left.is_stalled;
-        self.window_bytes = apply(self.window_bytes, bytes * usize::from(flight.is_in_window));
-        self.slow_bytes = apply(self.slow_bytes, bytes * usize::from(is_slow));
-        self.all_bytes = apply(self.all_bytes, flight.left.bytes.min(limits.bound_bytes / BOUND_PARTS));
+    fn count(&mut self, window_bytes: usize, turn: &Turn, is_stalled: bool) {
+        let bytes = turn.left_bytes;
+        let (held, weight) = (&mut self.rooms[turn.room], bytes.min(window_bytes / WINDOW_PARTS));
+        held.bytes += bytes;
+        held.has_lingering |= turn.lingers;
+        self.all_bytes += bytes;
+        if is_stalled {
+            return held.stalled_bytes += bytes;
+        }
+        if !turn.lingers {
+            held.moving_bytes += weight;
+            self.moving_bytes[usize::from(turn.room.is_for_readers())] += weight;
+        }
+        if turn.lingers || turn.room.pace == Pace::Slow {
+            self.slow_bytes += weight;
+        }
+    }
+}
+
+impl Flight {
+    fn is_in_window(&self) -> bool {
+        self.stalled_since.is_none() && self.turns.back().is_some_and(|it| !it.lingers)
+    }
+
+    fn update(&mut self, now: Time, left: Option<Undelivered>, record: &mut Record) {
+        let Undelivered { bytes, is_stalled } = left.unwrap_or_default();
+        // The last turn stays for as long as anything is undelivered. Other answers on the connection count towards the first.
+        while self.turns.len() > usize::from(left.is_some())
+            && let Some(turn) = self.turns.pop_front_if(|it| self.bytes - it.left_bytes >= bytes)
+        {
+            self.bytes -= turn.left_bytes;
+            record.prompt_bytes = record.prompt_bytes.max(if turn.lingers { 0 } else { turn.bytes });
+        }
+        if let Some(first) = self.turns.front_mut() {
+            first.left_bytes = bytes - (self.bytes - first.left_bytes);
+        }
+        for turn in self.turns.iter_mut().filter(|it| !it.lingers && now - it.since >= LINGER) {
+            (turn.lingers, *record) = (true, Record { prompt_bytes: 0, has_lingered: true });
+        }
+        (self.bytes, self.stalled_since) = (bytes, is_stalled.then(|| self.stalled_since.unwrap_or(now)));
     }
 }
 
 impl Flights {
-    pub(super) fn is_slow(&self, connection: ConnectionId) -> bool {
-        self.slow.contains(&connection)
+    pub(super) fn new(limits: LineLimits) -> Self {
+        let (flights, records, sums, next_slow_look) = Default::default();
+        Self { limits, is_crowd: false, flights, records, sums, next_slow_look }
     }
 
-    pub(super) fn has_room(&self, limits: &LineLimits, is_slow: bool) -> bool {
-        self.sums.window_bytes < limits.window_bytes
-            && self.sums.all_bytes < limits.bound_bytes
-            && (!is_slow || self.sums.slow_bytes < limits.window_bytes / 2)
+    /// A few dozen connections share a link well by themselves, and it may take them all to fill it. So only memory bounds them.
+    pub(super) fn window_bytes(&self) -> usize {
+        if self.is_crowd { self.limits.window_bytes } else { self.limits.bound_bytes }
     }
 
-    pub(super) fn is_half_full(&self, limits: &LineLimits) -> bool {
-        self.sums.window_bytes >= limits.window_bytes / 2 || self.sums.all_bytes >= limits.bound_bytes / 2
+    /// A connection is given no more while it has so much under way.
+    pub(super) fn turn_bytes(&self) -> usize {
+        self.window_bytes() / WINDOW_PARTS
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.flights.is_empty()
+    }
+
+    pub(super) fn room_for(&self, connection: ConnectionId, bytes: usize, is_reader: bool) -> Room {
+        let pace = match self.records.get(&connection).copied().unwrap_or_default() {
+            record if bytes <= TRUSTED_GROWTH * record.prompt_bytes => Pace::Quick,
+            Record { has_lingered: true, .. } => Pace::Slow,
+            _ => Pace::Untried,
+        };
+        Room::new(bytes, is_reader, pace)
+    }
+
+    fn has_memory(&self, room: Room) -> bool {
+        let bound_bytes = self.limits.bound_bytes;
+        let free_bytes = (2 * bound_bytes).saturating_sub(self.sums.all_bytes);
+        self.sums.rooms[room].bytes < free_bytes.max(bound_bytes / OWN_PARTS)
+    }
+
+    pub(super) fn is_open(&self, room: Room) -> bool {
+        let (held, window_bytes) = (&self.sums.rooms[room], self.window_bytes());
+        // Readers may be resting for training's sake, so to trainers they take at most half of the window.
+        let [trainers_bytes, readers_bytes] = self.sums.moving_bytes;
+        let readers_bytes =
+            if room.is_for_readers() { readers_bytes } else { readers_bytes.min(window_bytes / 2) };
+        let is_slow = room.pace == Pace::Slow;
+        let has_window = trainers_bytes + readers_bytes < window_bytes
+            && (!is_slow || self.sums.slow_bytes < window_bytes / 2);
+        let own_bytes = if is_slow { held.bytes - held.stalled_bytes } else { held.moving_bytes };
+        self.has_memory(room) && (has_window || own_bytes * OWN_PARTS < window_bytes)
+    }
+
+    /// Whether the room may stay closed for long, so that the rest of its lane should not wait for it.
+    pub(super) fn is_held_up(&self, room: Room) -> bool {
+        let held = &self.sums.rooms[room];
+        room.pace == Pace::Slow || held.has_lingering || held.stalled_bytes > 0
+    }
+
+    pub(super) fn is_half_full(&self) -> bool {
+        self.sums.moving_bytes.iter().sum::<usize>() >= self.window_bytes() / 2
     }
 
     /// How much more the connection may be given now.
-    pub(super) fn room_of(&self, limits: &LineLimits, connection: ConnectionId) -> usize {
-        let left = self.flights.get(&connection).map(|it| it.left).unwrap_or_default();
-        if left.is_stalled { 0 } else { (limits.window_bytes / WINDOW_PARTS).saturating_sub(left.bytes) }
-    }
-
-    pub(super) fn add(&mut self, limits: &LineLimits, now: Time, connection: ConnectionId, bytes: usize) {
-        let flight = self.flights.entry(connection).or_default();
-        self.sums.count(limits, flight, usize::saturating_sub);
-        let left = Undelivered { bytes: flight.left.bytes + bytes, is_stalled: false };
-        *flight = Flight { left, since: now, is_in_window: true, is_slow: self.slow.contains(&connection) };
-        self.sums.count(limits, flight, usize::saturating_add);
-    }
-
-    pub(super) fn forget(&mut self, limits: &LineLimits, connection: ConnectionId) {
-        self.slow.remove(&connection);
-        if let Some(flight) = self.flights.remove(&connection) {
-            self.sums.count(limits, &flight, usize::saturating_sub);
+    pub(super) fn spare_bytes(&self, connection: ConnectionId) -> usize {
+        match self.flights.get(&connection) {
+            Some(flight) if flight.stalled_since.is_some() => 0,
+            flight => self.turn_bytes().saturating_sub(flight.map_or(0, |it| it.bytes)),
         }
     }
 
+    pub(super) fn add(&mut self, now: Time, connection: ConnectionId, room: Room, bytes: usize) {
+        let turn = Turn { room, since: now, bytes, left_bytes: bytes, lingers: false };
+        self.sums.count(self.window_bytes(), &turn, false);
+        let flight = self.flights.entry(connection).or_default();
+        flight.bytes += bytes;
+        flight.turns.push_back(turn);
+    }
+
+    pub(super) fn forget(&mut self, connection: ConnectionId) {
+        self.records.remove(&connection);
+        self.flights.remove(&connection);
+    }
+
+    /// Returns the connections whose pace may have changed.
     pub(super) fn look(
         &mut self,
-        limits: &LineLimits,
         now: Time,
         mut undelivered: impl FnMut(ConnectionId) -> Option<Undelivered>,
-    ) {
-        let looks_at_all = now >= self.next_slow_look;
+    ) -> Vec<ConnectionId> {
+        let (looks_at_all, mut changed) = (now >= self.next_slow_look, Vec::new());
         if looks_at_all {
             self.next_slow_look = now + SLOW_LOOK_PERIOD;
         }
-        self.sums = Sums::default();
         self.flights.retain(|connection, flight| {
-            if flight.is_in_window || looks_at_all {
-                let Some(left) = undelivered(*connection) else {
-                    // One that is only looked at late has not been seen to linger.
-                    if flight.is_in_window {
-                        self.slow.remove(connection);
-                    }
-                    return false;
-                };
-                let lingers = now - flight.since >= LINGER;
-                if lingers {
-                    self.slow.insert(*connection);
-                }
-                (flight.left, flight.is_in_window) = (left, !lingers && !left.is_stalled);
-                flight.is_slow |= lingers;
+            if looks_at_all || flight.is_in_window() {
+                let record = self.records.entry(*connection).or_default();
+                let before = *record;
+                flight.update(now, undelivered(*connection), record);
+                changed.extend((*record != before).then_some(*connection));
             }
-            self.sums.count(limits, flight, usize::saturating_add);
-            true
+            !flight.turns.is_empty()
         });
+        self.recount();
+        changed
     }
 
-    /// The connection that must end, so that others can be served.
-    pub(super) fn hoarder(&self, limits: &LineLimits, now: Time) -> Option<ConnectionId> {
-        let stalled = self.flights.iter().filter(|(_, it)| it.left.is_stalled && now - it.since >= LINGER);
-        let is_full = self.sums.all_bytes >= limits.bound_bytes;
-        is_full.then(|| stalled.min_by_key(|(_, it)| it.since).map(|(connection, _)| *connection))?
+    pub(super) fn recount(&mut self) {
+        let (window_bytes, mut sums) = (self.window_bytes(), Sums::default());
+        for Flight { turns, stalled_since, .. } in self.flights.values() {
+            turns.iter().for_each(|turn| sums.count(window_bytes, turn, stalled_since.is_some()));
+        }
+        self.sums = sums;
+    }
+
+    /// The connection that must end, so that those who wait for this room can be served.
+    pub(super) fn hoarder(&self, now: Time, room: Room) -> Option<ConnectionId> {
+        let held = &self.sums.rooms[room];
+        if self.has_memory(room) || 2 * held.stalled_bytes <= held.bytes {
+            return None;
+        }
+        let in_room = self.flights.iter().filter(|(_, it)| it.turns.iter().any(|turn| turn.room == room));
+        let (since, connection) = in_room.filter_map(|(id, it)| Some((it.stalled_since?, *id))).min()?;
+        (now - since >= LINGER).then_some(connection)
     }
 }

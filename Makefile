@@ -75,6 +75,7 @@ test-rust: test-build
 test-sim: test-build
 	nice -n 19 $(CHECKED)/embedps-sim --seeds $(SEEDS)
 	nice -n 19 $(CHECKED)/embedps-sim --seeds $(SEEDS) --turnover
+	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 16)) --crowd
 	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 4)) --rollbacks
 	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 4)) --writers
 	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 2)) --lasting

@@ -942,3 +942,8 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [6202: Three dead connections at once delayed a push for up to 11 s (K47)](6202-three-dead-connections.md)
 - [6001: Half a minute after a member's return, one crash stopped all pushes (H110)](6001-a-crash-during-a-paced-replay.md)
 - [6002: Copies from busy servers crawled](6002-copies-from-busy-servers-crawled.md)
+- [6150: A full line of pulls starved workers (H101)](6150-a-full-line-starved-workers.md)
+- [6151: Trainers' keys shut read tokens out of the line (H102)](6151-trainers-keys-shut-readers-out.md)
+- [6152: Up to 64 workers starved each other (H103)](6152-few-workers-starved-each-other.md)
+- [6153: A few clients on a slow link stopped everybody's pulls (H104)](6153-slow-links-held-up-everybody.md)
+- [6154: Readers that rested held the line's window (H137)](6154-resting-readers-held-the-window.md)

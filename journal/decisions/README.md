@@ -305,3 +305,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [6250: Longer turns in a crowd, and rarer scans of sockets](6250-longer-turns-in-a-crowd.md)
 - [6000: A returning member takes a copy when that is cheaper, and both go like one more client](6000-a-returning-member-takes-a-copy.md)
 - [6100: What a first step costs beside a later one](6100-what-a-first-step-costs.md)
+- [6150: One line of pulls, at every size](6150-one-line-at-every-size.md)

@@ -11,7 +11,6 @@ import pytest
 import embedps
 from capped_links import limit_links
 from cluster import PATIENCE_S, StartCluster
-from crowds import connect_idle
 from network import Network
 
 WORKERS = 60
@@ -31,13 +30,13 @@ def work(table: embedps.Table, end: float) -> tuple[int, list[str]]:
     return pulls, errors
 
 
-def check(start_cluster: StartCluster, idle_clients: int) -> None:
+@pytest.mark.isolated
+def test_a_busy_node_starves_none_of_sixty_workers(start_cluster: StartCluster) -> None:
     arguments = ["--memory-limit", "1GiB"]
     cluster = start_cluster(1, shards=1, replicas=1, serve_arguments=arguments, prepare=Network().attach)
     with ExitStack() as closing:
         clients = [closing.enter_context(cluster.connect()) for _ in range(WORKERS)]
         tables = [client.table("t", dim=DIM, timeout=PATIENCE_S) for client in clients]
-        connect_idle(closing, cluster, "t", idle_clients)
         limit_links(cluster, MEGABITS)
         end = time.monotonic() + SECONDS
         with ThreadPoolExecutor(WORKERS) as pool:
@@ -48,18 +47,3 @@ def check(start_cluster: StartCluster, idle_clients: int) -> None:
         f"{len(errors)} pulls with the default timeout failed at a shard that served {sum(pulls)} others; "
         f"equal workers got from {pulls[0]} to {pulls[-1]} answers. {errors[:1]}"
     )
-
-
-@pytest.mark.open_bug("Up to 64 workers can starve each other at a busy node", always=False)
-@pytest.mark.isolated
-def test_a_busy_node_starves_none_of_sixty_workers(start_cluster: StartCluster) -> None:
-    """So few have no line. Those that are declined back off, and lose each place to one just served."""
-    check(start_cluster, idle_clients=0)
-
-
-@pytest.mark.isolated
-def test_control_a_busy_node_starves_none_of_sixty_workers_beside_ten_idle_ones(
-    start_cluster: StartCluster,
-) -> None:
-    """The same load. Ten more clients, which do nothing, make the node keep a line."""
-    check(start_cluster, idle_clients=10)

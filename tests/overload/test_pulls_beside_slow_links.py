@@ -13,6 +13,8 @@ from network import Network
 
 SECRET = "stress-secret-0123456789-0123456789"
 FAR_CLIENTS = 16
+# They make a crowd.
+IDLE_CLIENTS = 100
 # An answer of 4 MB, as for one step of the default benchmark.
 IDS = 16_000
 # All far clients share this link.
@@ -40,7 +42,11 @@ def longest_pull_s(table: embedps.Table, seconds: float) -> float:
     return max(waits)
 
 
-def check(start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, idle_clients: int, role: str) -> None:
+@pytest.mark.isolated
+@pytest.mark.parametrize("role", ["read", "train"])
+def test_clients_on_a_slow_link_hold_up_no_other_pull_in_a_crowd(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, role: str
+) -> None:
     monkeypatch.setenv("EMBEDPS_TOKEN", SECRET)
     network = Network()
 
@@ -56,7 +62,7 @@ def check(start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, idle_cli
     }
     with ExitStack() as closing:
         table = closing.enter_context(cluster.connect()).table("t", dim=64, timeout=PATIENCE_S)
-        connect_idle(closing, cluster, "t", idle_clients)
+        connect_idle(closing, cluster, "t", IDLE_CLIENTS)
         wrapper = closing.enter_context(far_host(LINK))
         far = closing.enter_context(script(FAR, environment, FAR_CLIENTS, IDS, wrapper=wrapper))
         assert far.stdin and far.stdout and far.stdout.readline()
@@ -70,22 +76,3 @@ def check(start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, idle_cli
         f"a pull of 100 rows over a fast link waited {beside_s:.1f} s for {FAR_CLIENTS} clients "
         f"on a slow one; before they asked, the longest took {before_s:.3f} s"
     )
-
-
-@pytest.mark.open_bug("A few clients on a slow link can stop everybody's pulls for seconds", always=False)
-@pytest.mark.isolated
-@pytest.mark.parametrize("role", ["read", "train"])
-def test_clients_on_a_slow_link_hold_up_no_other_pull_in_a_crowd(
-    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, role: str
-) -> None:
-    """With over 64 clients, a few answers that move slowly stop all pulls of a node."""
-    check(start_cluster, monkeypatch, idle_clients=70, role=role)
-
-
-@pytest.mark.isolated
-@pytest.mark.parametrize("role", ["read", "train"])
-def test_control_clients_on_a_slow_link_hold_up_no_other_pull_among_few(
-    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, role: str
-) -> None:
-    """The same with fewer idle clients, so that the node has no line of pulls."""
-    check(start_cluster, monkeypatch, idle_clients=20, role=role)

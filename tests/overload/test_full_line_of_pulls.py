@@ -37,9 +37,10 @@ os._exit(0)
 """
 
 
-def check(start_cluster: StartCluster, memory: str) -> None:
+@pytest.mark.isolated
+def test_no_worker_starves_when_the_line_is_full(start_cluster: StartCluster) -> None:
     cluster = start_cluster(
-        1, shards=1, replicas=1, serve_arguments=["--memory-limit", memory], prepare=Network().attach
+        1, shards=1, replicas=1, serve_arguments=["--memory-limit", "1GiB"], prepare=Network().attach
     )
     with ExitStack() as closing:
         closing.enter_context(cluster.connect()).table("t", dim=4, timeout=PATIENCE_S)
@@ -54,16 +55,3 @@ def check(start_cluster: StartCluster, memory: str) -> None:
         f"{len(errors)} pulls with the default timeout failed at a shard that served {sum(pulls)} others; "
         f"equal workers got from {pulls[0]} to {pulls[-1]} answers. {errors[:1]}"
     )
-
-
-@pytest.mark.open_bug("Pulls can starve when a node's line of pulls is full", always=False)
-@pytest.mark.isolated
-def test_no_worker_starves_when_the_line_is_full(start_cluster: StartCluster) -> None:
-    """A pull that finds no room for its keys is declined, and keeps no place."""
-    check(start_cluster, "1GiB")
-
-
-@pytest.mark.isolated
-def test_control_no_worker_starves_when_the_line_has_room(start_cluster: StartCluster) -> None:
-    """The same overload, on a node with so high a limit that all the keys fit."""
-    check(start_cluster, "128GiB")

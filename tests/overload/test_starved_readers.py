@@ -48,7 +48,10 @@ def look_up(table: embedps.Table, end: float) -> tuple[int, list[str]]:
     return answers, errors
 
 
-def check(start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, memory: str) -> None:
+@pytest.mark.isolated
+def test_lookups_go_on_while_trainers_fill_the_line(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
     monkeypatch.setenv("EMBEDPS_TOKEN", SECRET)
     network = Network()
 
@@ -56,7 +59,7 @@ def check(start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, memory: 
         network.attach(node)
         node.arguments.remove("--insecure")
 
-    arguments = ["--memory-limit", memory]
+    arguments = ["--memory-limit", "1GiB"]
     cluster = start_cluster(3, shards=3, token=SECRET, serve_arguments=arguments, prepare=prepare)
     with ExitStack() as closing:
         closing.enter_context(cluster.connect()).table("t", dim=16, timeout=PATIENCE_S)
@@ -78,20 +81,3 @@ def check(start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, memory: 
         f"in {SECONDS} s a read token got {read} lookups of ten IDs and {len(errors)} errors, "
         f"while a train token beside it got {trained}. {errors[:1]}"
     )
-
-
-@pytest.mark.open_bug("Read tokens get no lookups while training fills that line", always=False)
-@pytest.mark.isolated
-def test_lookups_go_on_while_trainers_fill_the_line(
-    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """Once trainers' keys take half of the line's room, every pull of a read token is declined."""
-    check(start_cluster, monkeypatch, "1GiB")
-
-
-@pytest.mark.isolated
-def test_control_lookups_go_on_while_trainers_wait_in_a_line_with_room(
-    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """The same overload on nodes with so high a limit that the keys take under half of their room."""
-    check(start_cluster, monkeypatch, "64GiB")

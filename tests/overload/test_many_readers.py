@@ -27,12 +27,10 @@ print(flush=True), sys.stdin.read(), os._exit(0)
 """
 
 
-@pytest.mark.open_bug("A hundred readers can slow training tenfold", always=False)
-@pytest.mark.parametrize(("ids", "readers"), [(1000, 8), (58, 100)], ids=["control", "many-small"])
 def test_a_read_tokens_pulls_leave_training_a_third_of_its_speed(
-    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, ids: int, readers: int
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """The control's readers ask for more rows, in pulls that are large enough to be spaced out."""
+    """The readers are a crowd, and their pulls are just too small to be spaced out by their size."""
     cluster = start_cluster(1, replicas=1, shards=1, token=SECRET, init_arguments=["--durability", "memory"])
     monkeypatch.setenv("EMBEDPS_TOKEN", token(cluster, "train"))
     with cluster.connect() as worker:
@@ -48,7 +46,7 @@ def test_a_read_tokens_pulls_leave_training_a_third_of_its_speed(
             return float(np.median(np.diff(times)))
 
         before = median_step_s()
-        command = [sys.executable, "-c", READERS, str(ids), str(readers)]
+        command = [sys.executable, "-c", READERS, "58", "100"]
         environment = {**cluster.environment, "EMBEDPS_TOKEN": token(cluster, "read")}
         with subprocess.Popen(
             command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE

@@ -39,6 +39,7 @@ from scenarios import SCENARIOS
 
 LIMIT_S = 480  # for one scenario
 LONG = {"soak": 4200}  # these have limits of their own, and run only by name
+PASSED_ON = ("EMBEDPS_PROGRAM", "EMBEDPS_EARLIER", "EMBEDPS_LOG", "EMBEDPS_CROWD_CLIENTS")
 SANDBOX = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
 
@@ -72,7 +73,7 @@ def outside(name: str, seed: int, top: Path, keep: bool):
     environment = {
         key: value
         for key, value in os.environ.items()
-        if not key.startswith("EMBEDPS_") or key in ("EMBEDPS_PROGRAM", "EMBEDPS_EARLIER", "EMBEDPS_LOG")
+        if not key.startswith("EMBEDPS_") or key in PASSED_ON
     }
     with open(folder / "scenario.log", "w") as log:
         try:

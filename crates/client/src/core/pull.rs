@@ -314,6 +314,7 @@ impl Pulls {
                 while !part.copies.is_empty() {
                     part.forget_copy(cx, 0);
                 }
+                part.wait.note_progress(cx.now);
                 part.send(cx, serial, called.node, called.is_trial);
                 cx.wake(Task::Pull(serial));
             }

@@ -71,9 +71,7 @@ def outside(name: str, seed: int, top: Path, keep: bool):
     folder, began = top / f"{name}-{seed}", time.monotonic()
     folder.mkdir()
     environment = {
-        key: value
-        for key, value in os.environ.items()
-        if not key.startswith("EMBEDPS_") or key in PASSED_ON
+        key: value for key, value in os.environ.items() if not key.startswith("EMBEDPS_") or key in PASSED_ON
     }
     with open(folder / "scenario.log", "w") as log:
         try:

@@ -52,6 +52,11 @@ Our own tries at starving somebody took one run each, of 50 to 60 s:
 A round takes about 20 s in the second and third. The one error was "no answer yet" from all three replicas. We did not find its cause. The keys are half as large as the answers there, so 600 connections also
 lose packets on their way to the node. A call for the keys has counted as progress since that run.
 
+On the rig, with 3,000 workers, no step failed and no pull was declined at a load of 1,000% or in lockstep at 80%. They saved 61% and 94% over their last two thirds.
+Both runs were void, since builds shared their cores, and neither had a run of 0.5.0 beside it. The other scenarios were not run.
+
+With one client counted as a crowd, 288 seeds of six modes of the simulator passed, and so did `calm`, `kill` and `pause` of the promise check.
+
 ## What is left
 
 - An answer cannot be taken back, so a newcomer's first large pull can wait for those of newcomers on a slow link. So can quick clients, if many that were quick become slow at once.

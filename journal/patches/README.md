@@ -31,3 +31,4 @@ These patches hold code that was tried and not merged. Each applies to the code 
 | [6053-a-model-of-513-servers](6053-a-model-of-513-servers.patch) | [One controller for the slowest sets (not merged)](../decisions/6053-the-slowest-sets.md) |
 | [6053-one-controller](6053-one-controller.patch) | [One controller for the slowest sets (not merged)](../decisions/6053-the-slowest-sets.md) |
 | [6053-shares-by-trial](6053-shares-by-trial.patch) | [One controller for the slowest sets (not merged)](../decisions/6053-the-slowest-sets.md) |
+| [6210-a-witness-for-the-first-pull](6210-a-witness-for-the-first-pull.patch) | [A waiting worker asks a witness, and then probes](../decisions/6210-witnesses.md) |

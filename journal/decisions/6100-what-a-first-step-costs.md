@@ -34,12 +34,14 @@ A period is 58 s, so the target is 87 s. Other cores of the machine ran builds. 
 
 | one run each, in this order | half of the first steps are saved, s | the last, s | backlog at 100 s, s | real cores busy |
 |---|--:|--:|--:|--:|
-| before | 65 | 94 | 28 | **76%** |
+| before | 65 | 94 | 28 | 76% |
 | with 1 to 3 | 46 | 79 | 15 | 31% |
 | with 4 too | 44 | 77 | 14 | 43% |
+| before, again | 65 | 95 | 29 | 30% |
+| with all four, again | 45 | 78 | 19 | 62% |
 
-**The run before had the busiest real cores, so these times may overstate the gain.** There was no time for repeats, or to time 1 to 3 apart. The packets are the better evidence.
-All three still miss the rig's own bar of 72% saved in seconds 23 to 46, with 39, 67 and 67%. These builds lack the longer turns in a crowd.
+There was no time for a third pair, or to time 1 to 3 apart. The gain of 4 is within the noise, and shows only in the packets. The last run saved only 65% in its last 20 s, where the others saved 84% or more, and we did not find out why.
+**All still miss the rig's own bar** of 72% saved in seconds 23 to 46, with 38 to 39% before and 65 to 67% after, and leave a backlog. These builds lack the longer turns in a crowd.
 Lockstep, several sets, TLS and the Python client were not measured.
 
 ## What was not built

@@ -52,8 +52,12 @@ fn only_a_default_timeout_outlasts_a_line_that_moves_however_many_clients_there_
 
 #[test]
 fn a_default_timeout_runs_from_the_shards_last_progress() {
-    let waited = in_line(3000).seconds_waited(DEFAULT, |it, nth| it.save_for_others(1, u64::from(nth < 100)));
-    assert!((115..=126).contains(&waited), "{waited} s");
+    // It is late by at most the time between two questions.
+    for (clients, latest) in [(1, 126), (3000, 135)] {
+        let waited =
+            in_line(clients).seconds_waited(DEFAULT, |it, nth| it.save_for_others(1, u64::from(nth < 100)));
+        assert!((115..=latest).contains(&waited), "{waited} s");
+    }
 }
 
 #[test]
@@ -83,7 +87,7 @@ fn barriers_behind_the_offers_of_attempts_that_fail_are_no_progress() {
 
 #[test]
 fn a_wait_costs_no_question_for_a_quarter_of_its_timeout_and_then_one_in_each() {
-    let mut story = in_line(3000);
+    let mut story = in_line(1);
     story.seconds_waited(DEFAULT, |it, nth| {
         assert_eq!(
             it.sent.iter().filter(|(_, it)| matches!(it.op, Op::Barrier { .. })).count() as u64,
@@ -91,6 +95,20 @@ fn a_wait_costs_no_question_for_a_quarter_of_its_timeout_and_then_one_in_each() 
         );
         it.wait_ms(1000);
     });
+}
+
+#[test]
+fn a_crowds_client_asks_once_for_each_renewal_of_its_wait() {
+    let mut story = in_line(3000);
+    let [push] = story.expect();
+    story.reply(&push, Ok(Answer::Saved { claim: claim(1), credit_bytes: 0 }));
+    story.push(&[0], Skip::Nothing).unwrap();
+    let mut asked_at = Vec::new();
+    let waited = story.seconds_waited(DEFAULT, |it, nth| {
+        asked_at.extend(it.sent.iter().filter(|(_, it)| matches!(it.op, Op::Barrier { .. })).map(|_| nth));
+        it.save_for_others(1, 1);
+    });
+    assert_eq!((waited, &asked_at[..3]), (LONGEST_S, &[14, 28, 42][..]));
 }
 
 #[test]

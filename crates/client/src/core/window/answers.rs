@@ -45,10 +45,11 @@ impl Window {
                 self.credit_bytes = Some(credit_bytes as usize);
                 let (part, serial) = (self.take(cx, at), cx.serial());
                 cx.note_round_trip(cx.now - part.admitted);
-                self.answered = Answered { sent_at: part.sent.map_or(cx.now, |sent| sent.at), at: cx.now };
+                let (sent_at, index) = (part.sent.map_or(cx.now, |sent| sent.at), claim.claim.position.index);
+                self.answered = Answered { sent_at, at: cx.now, index: Some(index) };
                 let first_sent = part.sent.map_or(0, |sent| sent.serial);
                 cx.route(self.shard).claims.acknowledged(claim, first_sent, serial);
-                vec![(part, Outcome::Saved { index: claim.claim.position.index })]
+                vec![(part, Outcome::Saved { index })]
             }
             Ok(Answer::Refused(refusal)) => vec![(self.take(cx, at), Outcome::Refused(refusal))],
             Ok(Answer::SessionEnded { session, recovered }) => match self.session {

@@ -4,6 +4,8 @@
 //! disks hang answers probes all the same. So a call that has waited long has a barrier sent behind the push. It is progress if the
 //! barrier's index has grown since the last, while the leader has kept the push or has only said that it is busy.
 //!
+//! A crowd's barriers would take a quarter of an overloaded leader's time, so each of its clients asks only once in a timeout.
+//!
 //! On a slow link the push may still lie behind those for the node's other shards, and the barrier with it. Until the barrier is
 //! answered, the answers to those earlier pushes are progress too. So are the bytes that the node takes in, until it has read the part.
 
@@ -25,6 +27,8 @@ pub(super) struct Progress {
     asked_at: Option<Time>,
     /// Of the last barrier since an attempt lost its way or was declined, unless as busy.
     index: Option<u64>,
+    /// In a crowd, the index of the part before, with which the first barrier is compared.
+    acknowledged: Option<u64>,
     transit: Transit,
     /// The last attempt has failed only because the leader was busy.
     is_put_off: bool,
@@ -47,9 +51,19 @@ enum Transit {
 pub(in crate::core) struct Answered {
     pub sent_at: Time,
     pub at: Time,
+    pub index: Option<u64>,
 }
 
 impl Progress {
+    /// The time before the next question, as late as still lets a held pull see the answer.
+    fn pause_in_a_crowd(&self, period: Duration) -> Duration {
+        match self.asked_at {
+            None if self.acknowledged.is_none() => period * 2,
+            Some(at) if self.seen_at < at => period,
+            _ => period * 11 / 4,
+        }
+    }
+
     /// The part itself goes out only now.
     pub(super) fn note_grant(&mut self) {
         (self.transit, self.is_put_off) = (Transit::Unknown, false);
@@ -67,7 +81,7 @@ impl Progress {
 }
 
 impl Window {
-    /// When the shard was last seen to make progress. It is asked once in a `period` while it shows none.
+    /// When the shard was last seen to make progress. It is asked at most once in a `period` while it shows none.
     ///
     /// `answers` has the [last answer](Self::last_answer) of each shard, with its leader.
     pub(in crate::core) fn progress_at(
@@ -81,7 +95,12 @@ impl Window {
                 answers.iter().filter(|(node, it)| it.sent_at <= asked_at && *node == flight.way.leader.node);
             self.progress.seen_at = earlier.map(|(_, it)| it.at).fold(self.progress.seen_at, Time::max);
         }
-        if cx.now - self.progress.asked_at.unwrap_or(self.waiting_since) >= period {
+        let is_crowd = cx.crowd.is_large(&cx.limits);
+        if self.progress.asked_at.is_none() {
+            self.progress.acknowledged = self.answered.index.filter(|_| is_crowd);
+        }
+        let pause = if is_crowd { self.progress.pause_in_a_crowd(period) } else { period };
+        if cx.now - self.progress.asked_at.unwrap_or(self.waiting_since) >= pause {
             self.ask_for_progress(cx);
         }
         self.waiting_since.max(self.progress.seen_at)
@@ -129,7 +148,7 @@ impl Window {
             return;
         }
         let index = claim.claim.position.index;
-        if progress.index.is_some_and(|last| last < index) {
+        if progress.index.or(progress.acknowledged.take()).is_some_and(|last| last < index) {
             progress.seen_at = now;
         }
         progress.index = progress.index.max(Some(index));

@@ -162,7 +162,12 @@ fn saturated_nodes_serve_a_crowds_hedges_only_while_one_of_them_is_silent() {
             world.ask(node, Op::Pull { shard: SHARD, claims, tables_version: 0, hedge: true, keys });
         };
         let [paused, others @ ..] = cast(world);
-        assert!(count(world, DECLINED, |world| others.into_iter().for_each(|node| hedge(world, node))) > 0);
+        // While one of the three counts as slow, its partners rightly take hedges. The pause begins when none does.
+        let are_declined = |world: &mut World| {
+            world.run_for(ms(100));
+            others.into_iter().all(|node| count(world, DECLINED, |world| hedge(world, node)) > 0)
+        };
+        assert!((0..100).any(|_| are_declined(world)));
         world.pause(paused);
         // Its silence begins when the slow nodes have read its last frames, and shows after an election timeout and a tick.
         world.run_for(ms(10));

@@ -1,14 +1,19 @@
 """A worker need not reach the leader: it trains through a follower."""
 
+import time
+
 import numpy as np
 import pytest
 
 from cluster import PATIENCE_S
 from network import SUBNET, Network, shell
 from tallies import connected, count
-from waiting import elapse
 
-IDS, STEPS = np.arange(200), 20
+IDS = np.arange(200)
+# Time to find the other way, and then the time in which pushes are counted.
+FINDING_S, WATCHED_S = 20, 30
+# A worker that steps ten times a second makes 300.
+LEAST_PUSHES, MOST_RESENDS = 150, 5
 
 
 @pytest.mark.isolated
@@ -21,8 +26,18 @@ def test_a_worker_keeps_its_detour_while_its_link_to_the_leader_drops_large_pack
         table = client.table("t", 64, timeout=PATIENCE_S)
         count(table, IDS).result(PATIENCE_S)
         shell(f"nft 'add rule ip faults in ip saddr {SUBNET}.254 meta length > 1000 drop'", leader.wrapper)
-        for _ in range(STEPS):
-            count(table, IDS).result(PATIENCE_S)
-            assert client.stats()["push_resends"] < STEPS / 4
-            elapse(0.3, "the worker tries new connections meanwhile")
+        began, handles, before = time.monotonic(), [], None
+        while (now := time.monotonic() - began) < FINDING_S + WATCHED_S:
+            if before is None and now > FINDING_S:
+                before = sum(it.done() for it in handles), client.stats()["push_resends"]
+            if len(handles) < 16 or handles[-16].done():
+                handles.append(count(table, IDS))
+            time.sleep(0.1)
+        saved, resent = np.subtract(
+            (sum(it.done() for it in handles), client.stats()["push_resends"]), before
+        )
         network.heal()
+        client.flush(PATIENCE_S)
+
+    assert saved >= LEAST_PUSHES, f"{saved} pushes were saved in {WATCHED_S} s beside two sound followers"
+    assert resent < MOST_RESENDS

@@ -1,5 +1,6 @@
 """One paused server stalls no worker, even one whose pull it has told to wait in line."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
@@ -15,6 +16,7 @@ from waiting import elapse
 # Each answer has a megabyte.
 IDS, DIM = np.arange(4096), 64
 CLIENTS, MEGABITS = 200, 40
+MOST_S = 3
 
 
 @pytest.mark.isolated
@@ -45,6 +47,9 @@ def test_pulls_leave_the_line_of_a_paused_follower_before_the_time_that_it_has_n
         for nth, node in enumerate(cluster.nodes, 1):
             shell(f"tc qdisc del dev node{nth} root")
             shell("tc qdisc del dev eth0 root", node.wrapper)
+        began = time.monotonic()
         assert all(it.result(PATIENCE_S).shape == (len(IDS), DIM) for it in pulls)
-        sent_anew, hedged = counts() - before
+        took, (sent_anew, hedged) = time.monotonic() - began, counts() - before
+
+    assert took < MOST_S, f"the last pull ended {took:.1f} s after the pause"
     assert sent_anew > hedged, f"{sent_anew} pulls heard of the pause, and {hedged} were hedged"

@@ -185,6 +185,10 @@ impl World {
             if let Some(map) =
                 self.map().filter(|map| map.tables.get(mortal).is_some_and(|it| it.spec.suspended.expiry))
             {
+                assert!(
+                    self.was_recovered(ShardId::CATALOG),
+                    "a lifetime is suspended without a recover of the catalog"
+                );
                 let op = Op::Rule { tables_version: map.tables.version, ruling: Ruling::Confirm(mortal) };
                 self.insist("confirm", |world| world.leader(ShardId::CATALOG), &op);
             }

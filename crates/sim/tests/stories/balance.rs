@@ -111,7 +111,7 @@ fn a_worker_that_reaches_only_a_strained_node_is_served_there() {
 #[test]
 fn a_slow_member_gives_up_its_lead_once_and_gets_it_back_when_it_is_quick() {
     tell(crowd, |world| {
-        slow_all(world, 20);
+        slow_all(world, 30);
         let [slow, ..] = cast(world);
         world.slow_down(slow, 75);
         assert!(world.run_until(ms(40_000), |world| terms_led_by(world, slow).is_empty()));
@@ -121,7 +121,7 @@ fn a_slow_member_gives_up_its_lead_once_and_gets_it_back_when_it_is_quick() {
         let before = leads(world);
         world.run_for(ms(70_000));
         assert_eq!(leads(world), before, "the leads go to and fro");
-        world.slow_down(slow, 20);
+        slow_all(world, 20);
         // A new leader of the catalog begins the minute anew.
         assert!(world.run_until(ms(150_000), |world| terms_led_by(world, slow).len() == 1));
     });
@@ -160,7 +160,7 @@ fn a_member_that_returns_to_a_saturated_set_soon_leads_its_share_again() {
 #[test]
 fn a_slow_set_sheds_shards_within_a_minute_and_no_longer_sets_the_pace() {
     tell(two_sets, |world| {
-        slow_all(world, 12);
+        slow_all(world, 18);
         let usual = saved_within(world, ms(5000));
         let set = slow_first_set(world, 67);
         world.run_for(ms(15_000));

@@ -76,6 +76,9 @@ pub struct Node {
     /// While a stopping node hands its leaderships over.
     hand_over_by: Option<Time>,
     log_offset_at_tick: u64,
+    /// As of the last tick. See [`Replica::checkpoint_due`].
+    due_log_bytes: u64,
+    paying_log_bytes: u64,
     disk_room: DiskRoom,
     disk_capacity: log_bound::Capacity,
     /// Whether the log is at its bound, or has been and checkpoints still fail. It may dip below for a moment.
@@ -150,6 +153,8 @@ impl Node {
             next_tick: now,
             hand_over_by: None,
             log_offset_at_tick: found.log_bytes,
+            due_log_bytes: 0,
+            paying_log_bytes: 0,
             disk_capacity: Default::default(),
             disk_room: DiskRoom::default(),
             has_filled_log: false,

@@ -197,6 +197,10 @@ impl Node {
         replica.advance(&mut self.cx);
         if let Some(head) = replica.take_finished_checkpoint() {
             self.checkpoints.insert(shard, head);
+            // A full log is freed only once several replicas have had their turn, so the next does not wait for a tick.
+            if self.cx.disk.log_full {
+                self.start_checkpoints();
+            }
         }
         if shard == ShardId::CATALOG {
             self.follow_catalog();

@@ -334,10 +334,10 @@ impl Node {
         }
         self.pace_checkpoints(span_bytes);
         // A pass over the shards that starts late has to hurry. Small ones cost little either way.
-        self.start_checkpoints(
-            (span_bytes / 16).max(self.cx.limits.min_checkpoint_log_bytes).min(room_bytes / 4),
-            paying_log_bytes(&self.cx.limits, row_bytes, span_bytes),
-        );
+        self.due_log_bytes =
+            (span_bytes / 16).max(self.cx.limits.min_checkpoint_log_bytes).min(room_bytes / 4);
+        self.paying_log_bytes = paying_log_bytes(&self.cx.limits, row_bytes, span_bytes);
+        self.start_checkpoints();
     }
 
     /// See [`crate::buffers`].
@@ -423,7 +423,8 @@ impl Node {
 
     /// Checkpoints go one after the other, the most useful first, unless their shards are so small that
     /// one a tick would not keep up with the log.
-    fn start_checkpoints(&mut self, due_log_bytes: u64, paying_log_bytes: u64) {
+    pub(super) fn start_checkpoints(&mut self) {
+        let Self { due_log_bytes, paying_log_bytes, .. } = *self;
         let cost_bytes = |replica: &Replica| replica.row_bytes().max(self.cx.limits.piece_bytes as u64);
         let mut room_bytes = 8 * self.cx.limits.piece_bytes as u64;
         // Each holds two pieces at most. Half of the room for pieces is left to urgent checkpoints.

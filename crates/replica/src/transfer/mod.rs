@@ -108,7 +108,9 @@ impl Transfers {
         self.window_bytes = bytes.checked_div(replicas).filter(|_| has_room).unwrap_or(0);
         self.recent_log_bytes *= 1.0 - env.limits.tick.div_duration_f64(LOG_RATE_SPAN).min(1.0);
         let least = ROW_BYTES_PER_LOG_BYTE * self.recent_log_bytes / LOG_RATE_SPAN.as_secs_f64();
-        let ceiling = self.catch_up_bytes_per_s.map(|extra| least + extra);
+        // A piece is charged at the rate of its moment, so a rate near 0 would stop all copies long after the load has gone.
+        let ceiling =
+            self.catch_up_bytes_per_s.map(|extra| (least + extra).max(env.limits.piece_bytes as f64));
         self.sending.tick(env, busy_share, ceiling);
         self.receiving.tick(env, busy_share, ceiling);
     }

@@ -91,4 +91,17 @@ mod tests {
             assert!((share - expected).abs() < 0.05, "{share} beside {training:?}");
         }
     }
+
+    #[test]
+    fn a_piece_that_goes_while_pushes_leave_no_time_holds_the_next_back_for_a_second_at_most() {
+        let Scene { env, memory, .. } = Scene::new();
+        let mut transfers = crate::transfer::Transfers::new(&env.limits);
+        transfers.count_logged(1);
+        transfers.catch_up_bytes_per_s = Some(0.0);
+        transfers.tick(&env, &memory, 1, Some(1.0));
+        for throttle in [&mut transfers.sending, &mut transfers.receiving] {
+            throttle.count(&env, env.limits.piece_bytes, u64::MAX);
+            assert!(throttle.is_open(env.now + Duration::from_secs(1)));
+        }
+    }
 }

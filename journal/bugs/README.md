@@ -947,3 +947,6 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [6152: Up to 64 workers starved each other (H103)](6152-few-workers-starved-each-other.md)
 - [6153: A few clients on a slow link stopped everybody's pulls (H104)](6153-slow-links-held-up-everybody.md)
 - [6154: Readers that rested held the line's window (H137)](6154-resting-readers-held-the-window.md)
+- [6404: A crowd's questions about progress took a quarter of an overloaded set](6404-a-crowds-questions-took-a-quarter.md)
+- [6405: A copy's throttle stayed shut, and rebuilds hung](6405-a-copys-throttle-stayed-shut.md)
+- [6406: A full log was freed at one checkpoint a tick](6406-a-full-log-waited-for-ticks.md)

@@ -85,4 +85,4 @@ At a load of 200%, e24f8251 saved 93% of the capacity, with 50 packets for a sav
 Goodput falls about 45 s into the run. Each figure is one run of `rig.py PROGRAM steady --load 2`, of 100 or 120 s.
 
 It is in the workers: those of 5671c53e saved 72% on servers of e24f8251. The servers still saved as many parts, 64 a second against 63, but got 39 pulls and 42 offers where they had got 59 and 60.
-So workers begin fewer steps, and the saved parts complete fewer. The longer run ended at 97 and 106%, so some of that work is made up later. We suspect how long a pull is held behind its worker's pushes since 2a498096, but did not test that.
+So workers begin fewer steps, and the saved parts complete fewer. The longer run ended at 97 and 106%, so some of that work is made up later. We suspect how long a pull is held behind its worker's pushes since 2a498096, but did not test that. The cause was another: see [6404](../bugs/6404-a-crowds-questions-took-a-quarter.md).

@@ -74,6 +74,7 @@ Each entry records a check of finished work: what was read or attacked, what was
 - [5028: The losses around `recover` in 0.4.0, and five rules against them](5028-the-losses-around-recover.md)
 - [5050: A newcomer's trial of 0.5.0](5050-a-newcomers-trial-of-0.5.0.md)
 - [5060: Trying to break the last changes of 0.5.0](5060-breaking-the-last-changes.md)
+- [6403: A second reading of the changed tests](6403-changed-tests.md)
 
 ## Other systems
 

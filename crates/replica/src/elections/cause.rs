@@ -17,7 +17,7 @@ pub(crate) enum Cause {
 impl fmt::Display for Cause {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(match self {
-            Self::NoLeader => "it knew of no leader",
+            Self::NoLeader => "it had yet to hear from a leader",
             Self::Silence => "the leader was silent",
             Self::Slow => "the leader was voted out as slow",
             Self::GaveWay => "the leader gave way",

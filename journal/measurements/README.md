@@ -80,3 +80,4 @@ These are past runs. [The benchmarks](../../docs/benchmarks.md) have the current
 - [5022: Where a row's CPU goes on Emerald Rapids, and what moves it](5022-where-a-rows-cpu-goes.md)
 - [6402: Forming takes six seconds, and the preload's parts were too small](6402-forming-and-the-preload.md)
 - [6410: Twelve real servers, in turn with 0.5.0](6410-twelve-servers-in-turn.md)
+- [6411: The rig's targets and the standard job, in turn with 0.5.0](6411-the-rigs-targets-in-turn.md)

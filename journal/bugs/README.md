@@ -950,3 +950,4 @@ Each file tells how one bug was found, what caused it, and what was done. A titl
 - [6404: A crowd's questions about progress took a quarter of an overloaded set](6404-a-crowds-questions-took-a-quarter.md)
 - [6405: A copy's throttle stayed shut, and rebuilds hung](6405-a-copys-throttle-stayed-shut.md)
 - [6406: A full log was freed at one checkpoint a tick](6406-a-full-log-waited-for-ticks.md)
+- [6407: A test opened a table while the catalog had no leader](6407-a-test-opened-a-table-beside-full-disks.md)

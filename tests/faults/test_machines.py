@@ -72,10 +72,14 @@ def test_disks_fill_up(start_cluster: StartCluster, start_load: StartLoad, disks
     assert any(first.address in line and "disk is full" in line for line in cluster.status()["problems"])
     load.advance()
 
-    fillers += [fill(disks[node].folder) for node in cluster.nodes if node is not first]
-    eventually(lambda: sum(n["disk_trouble"] for n in cluster.status()["nodes"]) >= 2, "a second full disk")
     with cluster.connect() as client:
-        ack = client.table("bulk").push([1], np.ones((1, 64), np.float32))
+        # The catalog's lead may leave the first node just as the others fill up, and no election ends then.
+        table = client.table("bulk")
+        fillers += [fill(disks[node].folder) for node in cluster.nodes if node is not first]
+        eventually(
+            lambda: sum(n["disk_trouble"] for n in cluster.status()["nodes"]) >= 2, "a second full disk"
+        )
+        ack = table.push([1], np.ones((1, 64), np.float32))
         with pytest.raises(embedps.ShardUnavailable, match="disk"):
             client.flush(timeout=5)
         checked = cluster.run("status", "--check", check=False)
